@@ -111,13 +111,15 @@ func (q *Query) HidesRow(key, value []byte) bool {
 	return item.IsDue(q.HiddenTime)
 }
 
-// BaseVisitor receives a stored extent of package run. Query.VisitRow then receives only the newer puts.
+// BaseVisitor receives stored blocks, as the base of a stack of package run. Query.VisitRow then receives only the newer puts.
 type BaseVisitor interface {
+	// GetMaxLayerCount returns the number of runs that the base may include.
+	GetMaxLayerCount() int
 	// SetExpectedEnd is called by BeginSnapshot if the snapshot ends at end at the latest, and probably not before.
 	SetExpectedEnd(end []byte)
 	// AllocateBase returns sizeBytes of memory. The snapshot may still do without a base.
 	AllocateBase(sizeBytes int) []byte
-	// SetBase precedes all rows. base is a verified portable extent in that memory, and inside Rows.Covered.
+	// SetBase precedes all rows. base is verified, usually in that memory, and inside Rows.Covered.
 	SetBase(base []byte)
 	// AddDelete takes a key that the base may have, in key order with the puts. hiddenBytes estimates a large row.
 	AddDelete(key []byte, hiddenBytes int64)

@@ -35,8 +35,6 @@ type Environment interface {
 	GetSpareBytes() uint64
 	// GetClusterClock returns the node's clock for the monotonic time of SetTime, which may be nil.
 	GetClusterClock() *clustertime.Clock
-	// GetClusterVersion returns the version that the node's directory has durably stored.
-	GetClusterVersion() id.ClusterVersion
 	// GetSyncDuration returns the duration of a recent sync, for the timeouts that must allow for a slow disk.
 	GetSyncDuration() time.Duration
 	// RaisePeerHighWaterMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
@@ -62,7 +60,9 @@ type Config struct {
 	DamageLog                 partition.DamageLog
 	ChunkBytes, MaxChunkBytes int
 	EncoderPool               transfer.Pool
-	SendLarge                 func(to id.Node, message *wire.PeerMessage, done func())
+	SendLarge                 func(to id.Node, announcement, message *wire.PeerMessage, done func()) bool
+	GetUnsentBytes            func() int64
+	AwaitCore                 func()
 	ComputeReceiveRate        func(source id.Node) uint64
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
@@ -167,6 +167,7 @@ func NewHost(config Config) *Host {
 		Environment: config.Environment, Store: config.Store, DamageLog: config.DamageLog, PollDamage: h.PollDamage,
 		ChunkBytes: config.ChunkBytes, MaxChunkBytes: config.MaxChunkBytes, EncoderPool: config.EncoderPool,
 		SendLarge: config.SendLarge, ComputeReceiveRate: config.ComputeReceiveRate,
+		GetUnsentBytes: config.GetUnsentBytes, AwaitCore: config.AwaitCore,
 	})
 	return h
 }

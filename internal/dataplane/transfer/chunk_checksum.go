@@ -24,8 +24,12 @@ func (c *chunkChecksum) addDelete(key []byte) {
 	*c = chunkChecksum(xxh3.HashSeed(key, ^uint64(*c)))
 }
 
-// addBase covers a stored extent, whose own checksums date from the merge that wrote it.
-func (c *chunkChecksum) addBase(base []byte) { c.addRow(nil, run.GetTrailer(base)) }
+// addBase covers stored blocks, whose own checksums the source has verified.
+func (c *chunkChecksum) addBase(base []byte) {
+	for _, layer := range run.ListLayers(base) {
+		c.addRow(nil, run.GetTrailer(layer))
+	}
+}
 
 func (c *chunkChecksum) addMutations(rows []partition.Mutation) {
 	for _, row := range rows {
@@ -38,16 +42,20 @@ func (c *chunkChecksum) addMutations(rows []partition.Mutation) {
 }
 
 // addExtent verifies a portable extent or a stack.
-func (c *chunkChecksum) addExtent(extent []byte, keyRange keys.Range) error {
+func (c *chunkChecksum) addExtent(extent []byte, keyRange keys.Range, endStep func()) error {
+	addRows := func(rows []partition.Mutation) {
+		endStep()
+		c.addMutations(rows)
+	}
 	base, overlay := run.SplitStack(extent)
 	if base == nil {
-		return run.VisitPortable(extent, keyRange, c.addMutations)
+		return run.VisitPortable(extent, keyRange, addRows)
 	}
-	if err := run.VerifyBase(base, keyRange); err != nil {
+	if err := run.VerifyBase(base, keyRange, endStep); err != nil {
 		return err
 	}
 	c.addBase(base)
-	return run.VisitOverlay(overlay, keyRange, c.addMutations)
+	return run.VisitOverlay(overlay, keyRange, addRows)
 }
 
 func (c *chunkChecksum) computeResult(chunk *wire.Chunk) uint64 {
@@ -56,13 +64,14 @@ func (c *chunkChecksum) computeResult(chunk *wire.Chunk) uint64 {
 }
 
 // verifyChunk checks the checksums of a response that has passed validateMessage, and that an extent is inside keyRange.
-func verifyChunk(response *wire.PeerMessage, keyRange keys.Range) error {
+// endStep separates the steps of an extent's verification.
+func verifyChunk(response *wire.PeerMessage, keyRange keys.Range, endStep func()) error {
 	chunk, checksum := response.Chunk, chunkChecksum(response.Index)
 	for put := range partition.Batch(chunk.Data).IterateMutations() {
 		checksum.addRow(put.Key, put.Value)
 	}
 	if len(chunk.Extent) > 0 {
-		if err := checksum.addExtent(chunk.Extent, keyRange); err != nil {
+		if err := checksum.addExtent(chunk.Extent, keyRange, endStep); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ func makeStackResponse(baseValue string) *wire.PeerMessage {
 
 func TestStackHasRowsOfBaseAndOverlay(t *testing.T) {
 	response := makeStackResponse("old")
-	if err := verifyChunk(response, keys.MakeFullRange()); err != nil {
+	if err := verifyChunk(response, keys.MakeFullRange(), func() {}); err != nil {
 		t.Fatal(err)
 	}
 	var expected partition.Batch
@@ -53,7 +53,7 @@ func TestStackHasRowsOfBaseAndOverlay(t *testing.T) {
 func TestChangedStackIsRefused(t *testing.T) {
 	response := makeStackResponse("old")
 	intact := response.Chunk.Extent
-	if verifyChunk(response, keys.Range{Start: makeTestKey(0), End: makeTestKey(9)}) == nil {
+	if verifyChunk(response, keys.Range{Start: makeTestKey(0), End: makeTestKey(9)}, func() {}) == nil {
 		t.Error("a base with a key beyond the chunk's range is accepted")
 	}
 	base, _ := run.SplitStack(intact)
@@ -73,7 +73,7 @@ func TestChangedStackIsRefused(t *testing.T) {
 		changes[fmt.Sprint("a flipped bit at offset ", offset)] = flipped
 	}
 	for name, extent := range changes {
-		if response.Chunk.Extent = extent; verifyChunk(response, keys.MakeFullRange()) == nil {
+		if response.Chunk.Extent = extent; verifyChunk(response, keys.MakeFullRange(), func() {}) == nil {
 			t.Errorf("a stack with %s is accepted", name)
 		}
 	}

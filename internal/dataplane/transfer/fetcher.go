@@ -430,7 +430,7 @@ func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMes
 	d := f.data
 	h := d.host
 	attempt.response = response
-	attempt.isVerified = len(response.Chunk.Extent) == 0 && verifyChunk(response, keys.Range{}) == nil
+	attempt.isVerified = len(response.Chunk.Extent) == 0 && verifyChunk(response, keys.Range{}, nil) == nil
 	delete(h.silentUntil, attempt.sources[0].Node)
 	if !attempt.isCopy && d.replica.GetStatus().Commit < id.Index(response.Index) {
 		d.replica.RequestCommit()
@@ -443,7 +443,7 @@ func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMes
 	keyRange := attempt.getChunkRange()
 	h.environment.StartLoad(partition.FunctionLoad{
 		Class:  h.selectSnapshotClass(len(response.Chunk.Extent)),
-		OnRead: func() { err = verifyChunk(response, keyRange) },
+		OnRead: func() { err = verifyChunk(response, keyRange, h.config.AwaitCore) },
 		OnFinish: func() {
 			switch {
 			case f.attempt != attempt && !slices.Contains(f.readAhead, attempt) || attempt.response != response ||

@@ -27,6 +27,8 @@ type Environment interface {
 	// StartLoad runs load, as partition.Load describes.
 	StartLoad(load partition.Load)
 	GetDiskState() partition.DiskState
+	// GetClusterVersion returns the version that the node's directory has durably stored.
+	GetClusterVersion() id.ClusterVersion
 	// ReserveCopyBandwidth accounts for a chunk, and returns the delay before the next request of its receiver.
 	ReserveCopyBandwidth(direction CopyDirection, byteCount int) time.Duration
 	// HandleDivergence is called if a quorum agrees that a local range is wrong. That range then counts as damaged.
@@ -49,9 +51,13 @@ type Config struct {
 	ChunkBytes, MaxChunkBytes int
 	// EncoderPool, which may be nil, keeps the memory of sent chunks.
 	EncoderPool Pool
-	// SendLarge, which may be nil, is Environment.Send for a message that takes too long to copy in the shard. It retains
-	// message until it calls done, on any goroutine.
-	SendLarge func(to id.Node, message *wire.PeerMessage, done func())
+	// SendLarge, which may be nil, is Environment.Send for a message whose extent takes too long to copy. It retains that until
+	// it calls done, on any goroutine. announcement, unless it is nil, is sent just before the extent's transmission begins.
+	SendLarge func(to id.Node, announcement, message *wire.PeerMessage, done func()) bool
+	// GetUnsentBytes, which may be nil, returns the size of the extents that SendLarge retains for all Hosts.
+	GetUnsentBytes func() int64
+	// AwaitCore, which may be nil, separates short steps of a load. It blocks briefly while requests need the core.
+	AwaitCore func()
 	// ComputeReceiveRate, which is nil if SendLarge is, returns the bytes a second at which source may send such a message.
 	ComputeReceiveRate func(source id.Node) uint64
 }
@@ -101,6 +107,12 @@ func NewHost(config Config) *Host {
 	}
 	if config.EncoderPool == nil {
 		config.EncoderPool = emptyPool{}
+	}
+	if config.GetUnsentBytes == nil {
+		config.GetUnsentBytes = func() int64 { return 0 }
+	}
+	if config.AwaitCore == nil {
+		config.AwaitCore = func() {}
 	}
 	config.MaxChunkBytes = max(config.MaxChunkBytes, config.ChunkBytes)
 	return &Host{config: config, environment: config.Environment, silentUntil: map[id.Node]time.Duration{}}

@@ -20,6 +20,11 @@ const (
 	maxChunkLoads = 4
 	// While a Host reads maxLargeChunkLoads chunks, further ones have the smallest size.
 	maxLargeChunkLoads = 4
+	// From busyChunkCount unsent chunks on, a node invites the next request only when the transmission of a chunk begins. From
+	// maxUnsentChunkCount on, further ones have the smallest size.
+	busyChunkCount, maxUnsentChunkCount = 1, 8
+	// rowBytesPerStep is the size of the rows that are encoded between two calls of Config.AwaitCore.
+	rowBytesPerStep = 16 << 10
 )
 
 // Source serves the chunks of a replica.
@@ -101,10 +106,7 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 	replicaID := d.replica.GetStatus().ID
 	index := d.GetApplied()
 	number := d.log.FindNumber(index)
-	query := &partition.Query{Range: keyRange, ByteLimit: min(max(int(chunk.MaxBytes), 1), h.config.MaxChunkBytes)}
-	if h.chunkLoadCount >= maxLargeChunkLoads {
-		query.ByteLimit = min(query.ByteLimit, h.config.ChunkBytes)
-	}
+	query := &partition.Query{Range: keyRange, ByteLimit: h.selectChunkBytes(int(chunk.MaxBytes))}
 	encoder, isPooled := h.config.EncoderPool.Get().(*run.PortableEncoder)
 	if !isPooled {
 		encoder = &run.PortableEncoder{}
@@ -112,24 +114,29 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 	// Two extents with this salt begin with the same rows.
 	encoder.Reset(xxh3.HashSeed(keyRange.Start, uint64(index)), query.ByteLimit)
 	var puts partition.Batch
-	checksum := chunkChecksum(index)
+	checksum, stepBytes := chunkChecksum(index), 0
 	query.VisitRow = func(key, value []byte) {
+		if stepBytes += len(key) + len(value); stepBytes >= rowBytesPerStep {
+			stepBytes = 0
+			h.config.AwaitCore()
+		}
 		if checksum.addRow(key, value); chunk.AcceptsExtent {
 			encoder.AddPut(key, value)
 		} else {
 			puts.Put(key, value)
 		}
 	}
-	stack := &stackEncoder{PortableEncoder: encoder, checksum: &checksum}
+	stack := &stackEncoder{PortableEncoder: encoder, checksum: &checksum, maxLayerCount: h.getMaxLayerCount()}
 	if chunk.AcceptsStack {
 		query.Base = stack
 	}
 	isAnnounced := false
-	announceEnd := func(end []byte) {
-		if !isAnnounced && chunk.AcceptsExtent && !bytes.Equal(end, partitionRange.End) {
-			isAnnounced = true
-			s.announceChunk(to, requestID, index, end)
+	makeAnnouncement := func(end []byte) *wire.PeerMessage {
+		if isAnnounced || !chunk.AcceptsExtent || bytes.Equal(end, partitionRange.End) {
+			return nil
 		}
+		isAnnounced = true
+		return s.makeAnnouncement(to, requestID, index, end)
 	}
 	completeChunk := func(rows *partition.Rows) {
 		chunk.EndKey, chunk.Data, chunk.Extent = rows.Covered.End, puts, encoder.Finish()
@@ -147,6 +154,7 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 			return
 		}
 		response := proto.CloneOf(s.makeChunkRefusal(to, requestID))
+		var announcement *wire.PeerMessage
 		if isIntact {
 			chunk.DelayMicros = uint64(h.environment.ReserveCopyBandwidth(CopySent, measureChunk(chunk)).Microseconds())
 			response.Type = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK
@@ -154,24 +162,45 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 			response.IndexNumber = uint64(number)
 			response.Chunk = chunk
 			if chunk.DelayMicros == 0 {
-				announceEnd(chunk.EndKey)
+				announcement = makeAnnouncement(chunk.EndKey)
 			}
 		}
-		s.sendChunk(to, response, encoder)
+		s.sendChunk(to, announcement, response, encoder)
 	})
 	// The next request then arrives during this read. A source that is busy, or is at its rate, invites none.
-	if stack.expectedEnd != nil && h.chunkLoadCount <= maxLargeChunkLoads/2 && h.environment.ReserveCopyBandwidth(CopySent, 0) == 0 {
-		announceEnd(stack.expectedEnd)
+	if stack.expectedEnd != nil && h.chunkLoadCount <= maxLargeChunkLoads/2 && h.countUnsentChunks() < busyChunkCount &&
+		h.environment.ReserveCopyBandwidth(CopySent, 0) == 0 {
+		s.sendAnnouncement(to, makeAnnouncement(stack.expectedEnd))
 	}
+}
+
+func (h *Host) selectChunkBytes(requestedBytes int) int {
+	if h.chunkLoadCount >= maxLargeChunkLoads || h.countUnsentChunks() >= maxUnsentChunkCount {
+		requestedBytes = min(requestedBytes, h.config.ChunkBytes)
+	}
+	return min(max(requestedBytes, 1), h.config.MaxChunkBytes)
+}
+
+func (h *Host) getMaxLayerCount() int {
+	if h.environment.GetClusterVersion() < id.ClusterVersion6 {
+		return 1
+	}
+	return run.MaxBaseLayerCount
+}
+
+func (h *Host) countUnsentChunks() int {
+	return int(h.config.GetUnsentBytes()) / h.config.MaxChunkBytes
 }
 
 // stackEncoder implements partition.BaseVisitor.
 type stackEncoder struct {
 	*run.PortableEncoder
-	checksum    *chunkChecksum
-	expectedEnd []byte
+	checksum      *chunkChecksum
+	expectedEnd   []byte
+	maxLayerCount int
 }
 
+func (e *stackEncoder) GetMaxLayerCount() int     { return e.maxLayerCount }
 func (e *stackEncoder) SetExpectedEnd(end []byte) { e.expectedEnd = end }
 
 func (e *stackEncoder) SetBase(base []byte) {
@@ -184,26 +213,36 @@ func (e *stackEncoder) AddDelete(key []byte, hiddenBytes int64) {
 	e.PortableEncoder.AddDelete(key, hiddenBytes)
 }
 
-// sendChunk takes ownership of response, and of encoder, to whose memory that may refer.
-func (s *Source) sendChunk(to partition.Address, response *wire.PeerMessage, encoder *run.PortableEncoder) {
+// sendChunk takes ownership of response, and of encoder, to whose memory that may refer. announcement may be nil.
+func (s *Source) sendChunk(to partition.Address, announcement, response *wire.PeerMessage, encoder *run.PortableEncoder) {
 	h := s.data.host
 	pool := h.config.EncoderPool
+	var isQueued bool
 	if h.config.SendLarge != nil && len(response.Chunk.GetExtent()) > h.config.ChunkBytes/2 {
-		h.config.SendLarge(to.Node, response, func() { pool.Put(encoder) })
-		return
+		isQueued = h.config.SendLarge(to.Node, announcement, response, func() { pool.Put(encoder) })
+	} else {
+		s.sendAnnouncement(to, announcement)
+		isQueued = h.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response)
+		pool.Put(encoder)
 	}
-	if !h.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response) {
+	if !isQueued {
 		h.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, s.makeChunkRefusal(to, response.Round))
 	}
-	pool.Put(encoder)
 }
 
 func measureChunk(chunk *wire.Chunk) int { return len(chunk.Data) + len(chunk.Extent) }
 
-// announceChunk precedes the response to requestID, which reflects index and probably ends at end.
-func (s *Source) announceChunk(to partition.Address, requestID uint64, index id.Index, end []byte) {
+// makeAnnouncement returns what precedes the response to requestID, which reflects index and probably ends at end.
+func (s *Source) makeAnnouncement(to partition.Address, requestID uint64, index id.Index, end []byte) *wire.PeerMessage {
 	announcement := s.data.replica.MakeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED, to)
 	announcement.Round, announcement.Index = requestID, uint64(index)
 	announcement.Chunk = &wire.Chunk{EndKey: end}
-	s.data.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, announcement)
+	return announcement
+}
+
+// sendAnnouncement accepts nil.
+func (s *Source) sendAnnouncement(to partition.Address, announcement *wire.PeerMessage) {
+	if announcement != nil {
+		s.data.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, announcement)
+	}
 }

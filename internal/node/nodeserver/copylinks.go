@@ -44,21 +44,37 @@ func (n *node) computeReceiveRate(source id.Node) uint64 {
 	return n.receivingLinks.computeShare(source, time.Now(), n.core.GetCopyRate())
 }
 
-// sendLarge is replica.Config.SendLarge. The receiver repeats its request if the message is dropped.
-func (n *node) sendLarge(to id.Node, message *wire.PeerMessage, done func()) {
+// sendLarge is replica.Config.SendLarge.
+func (n *node) sendLarge(to id.Node, announcement, message *wire.PeerMessage, done func()) bool {
+	link := n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_COPY)
+	if announcement != nil {
+		link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, announcement)
+	}
+	byteCount, receiveRate := int64(len(message.Chunk.Extent)), max(message.Chunk.BytesPerSecond, minLinkRate)
+	release := func() {
+		n.unsentChunkBytes.Add(-byteCount)
+		done()
+	}
+	n.unsentChunkBytes.Add(byteCount)
+	isQueued := link.EnqueueExtent(message, release)
+	if !isQueued {
+		release()
+	}
 	go func() {
-		defer done()
-		link := n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_COPY)
 		if conn := link.GetConn(); conn != nil {
-			sendRate := n.sendingLinks.computeShare(to, time.Now(), n.core.GetCopyRate())
-			conn.SetPacingRate(min(sendRate, max(message.Chunk.BytesPerSecond, minLinkRate)))
+			conn.SetPacingRate(min(n.sendingLinks.computeShare(to, time.Now(), n.core.GetCopyRate()), receiveRate))
 		}
-		link.Send(wire.FrameType_FRAME_TYPE_PEER, message)
+		link.Flush()
 	}()
+	return isQueued
 }
 
 // decodeLarge decodes a message of sendLarge. The store releases the memory of its extent.
-func decodeLarge(message *wire.PeerMessage, encoded []byte) error {
-	message.Chunk = &wire.Chunk{Extent: store.AcquireExtentBuffer(len(encoded))}
+func decodeLarge(message *wire.PeerMessage, encoded, extent []byte) error {
+	if extent == nil {
+		// Up to release 0.5.0, the extent is in the middle of the message.
+		extent = store.AcquireExtentBuffer(len(encoded))
+	}
+	message.Chunk = &wire.Chunk{Extent: extent}
 	return message.UnmarshalVT(encoded)
 }

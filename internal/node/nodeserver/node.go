@@ -80,6 +80,8 @@ type node struct {
 	foregroundLoads, backgroundLoads loadPool
 	largeLoads                       loadPool
 	sendingLinks, receivingLinks     activeLinks
+	// unsentChunkBytes is the size of the extents that sendLarge has queued.
+	unsentChunkBytes atomic.Int64
 	// diskReader is nil if the system has no asynchronous I/O.
 	diskReader *diskReader
 
@@ -286,7 +288,7 @@ func (n *node) handOverPrimaries(ctx context.Context) {
 func (n *node) connectControlPlane() transport.Config {
 	n.control = controlclient.New(n.core, n.logger, func() { n.mesh.SelectConnections() })
 	config := transport.Config{
-		WaitForMemory: tuning.WaitForCollection,
+		WaitForMemory: tuning.WaitForCollection, AllocateExtent: store.AcquireExtentBuffer, AwaitCore: n.loop.pacer.Copies.YieldCore,
 		Hello: func() *wire.Hello {
 			return &wire.Hello{
 				Role: wire.Role_ROLE_NODE, ClusterId: n.core.GetClusterID(), NodeId: uint64(n.id), StoreId: uint64(n.core.GetStoreID()), Address: n.config.Address,

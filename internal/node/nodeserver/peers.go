@@ -131,7 +131,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 		case n.core.IsActive() && !isSuperseded:
 			message := batch.takeMessage()
 			if conn.GetRemoteHello().TrafficClass == wire.TrafficClass_TRAFFIC_CLASS_COPY {
-				err = decodeLarge(message, frame.Payload)
+				err = decodeLarge(message, frame.Payload, conn.TakeExtent())
 			} else {
 				err = batch.decodeMessage(message, frame.Payload)
 			}

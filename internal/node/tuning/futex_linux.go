@@ -29,3 +29,6 @@ func wakeFutex(word *atomic.Uint32) {
 func SleepBriefly(duration time.Duration) {
 	waitForFutex(new(atomic.Uint32), 0, time.Now().Add(duration))
 }
+
+// yieldThread lets the other runnable threads of this core run first.
+func yieldThread() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

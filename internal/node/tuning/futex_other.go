@@ -14,3 +14,5 @@ func wakeFutex(*atomic.Uint32) {}
 
 // SleepBriefly is time.Sleep.
 func SleepBriefly(duration time.Duration) { time.Sleep(duration) }
+
+func yieldThread() {}

@@ -38,6 +38,10 @@ const (
 	usualHelpDelay, shortHelpDelay = 250 * time.Microsecond, 40 * time.Microsecond
 	minBusyCores, minIdleCores     = 0.9, 1.2
 
+	// Requests take the process about requestFactor times the duration of the cycles. During a copy, the rest of its CPU time
+	// does not count as utilization, because that work yields to the loop.
+	requestFactor = 1.5
+
 	// Background work is limited from busyUtilization on, until the utilization falls below half of that.
 	busyUtilization = 0.6
 	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime. Merges
@@ -58,8 +62,10 @@ const (
 // responses are later. The Pacer therefore tries the opposite mode for one window now and then, and paces only while
 // that does not lower the request rate. journal/event-loop.md has the measurements.
 //
-// Only GetBackgroundCores is safe for concurrent use.
+// Only GetBackgroundCores and Copies are safe for concurrent use.
 type Pacer struct {
+	Copies CopyYielder
+
 	coreCount  int
 	getCPUTime func() time.Duration
 	// sampleCores returns the utilization of the process's cores since its last call, by any process or the kernel.
@@ -70,6 +76,8 @@ type Pacer struct {
 	previousRate float64
 	// processUtilization is a moving average, and coreUtilization the last result of sampleCores.
 	processUtilization, coreUtilization float64
+	// cycleUtilization is the moving average of the cycles' part of the cores.
+	cycleUtilization float64
 	// isPaced is the mode outside of trials.
 	isPaced bool
 	// decidedPeriod is the trialPeriod that the last decision has set.
@@ -93,11 +101,13 @@ type Pacer struct {
 
 // paceSample describes the present window.
 type paceSample struct {
-	index    int64
-	start    time.Time
-	cpuTime  time.Duration
-	interval time.Duration
-	isTrial  bool
+	index   int64
+	start   time.Time
+	cpuTime time.Duration
+	// cycleTime is the duration of the window's cycles.
+	cycleTime time.Duration
+	interval  time.Duration
+	isTrial   bool
 	RequestCounts
 	// wasBehind is true if a cycle has left input unread.
 	wasBehind bool
@@ -173,7 +183,7 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	p.window = paceSample{index: index, start: now, cpuTime: p.getCPUTime()}
 	elapsed := max(now.Sub(ended.start), 1)
 	rate := float64(ended.RequestCount) * float64(paceWindow) / float64(elapsed)
-	p.recordCPUTime(now, p.window.cpuTime-ended.cpuTime, elapsed)
+	p.recordCPUTime(now, p.window.cpuTime-ended.cpuTime, ended.cycleTime, elapsed)
 	p.updatePause(ended.wasBehind, elapsed)
 	// A cycle must have requests to share its cost. One window without them can be a pause of the callers.
 	canBatch := 2*ended.OverlappingCount > ended.RequestCount && rate > float64(paceWindow/basePaceInterval) &&
@@ -197,6 +207,9 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 		fullInterval := time.Duration(fullCycleRequests * float64(paceWindow) / max(rate, 1))
 		// Packets that cost CPU time outside the process gain more from a longer cycle (journal/packets.md).
 		networkFactor := 2 - min(p.processUtilization/max(utilization, stopUtilization), 1)
+		if p.Copies.isCopying(now) {
+			utilization -= max(min(p.processUtilization, utilization)-requestFactor*p.cycleUtilization, 0)
+		}
 		scaled := time.Duration(min(networkFactor*math.Pow(utilization, 1.5), 1) * float64(maxPaceInterval))
 		p.window.interval = min(scaled, max(basePaceInterval, fullInterval))
 	}
@@ -213,9 +226,10 @@ func (p *Pacer) updatePause(wasBehind bool, elapsed time.Duration) {
 	p.isPaused.Store(wasBehind && p.pauseCredit > 0)
 }
 
-func (p *Pacer) recordCPUTime(now time.Time, cpuTime, elapsed time.Duration) {
+func (p *Pacer) recordCPUTime(now time.Time, cpuTime, cycleTime, elapsed time.Duration) {
 	weight := min(float64(elapsed)/float64(4*paceWindow), 1)
 	p.processUtilization += weight * (float64(cpuTime)/float64(elapsed)/float64(p.coreCount) - p.processUtilization)
+	p.cycleUtilization += weight * (float64(cycleTime)/float64(elapsed)/float64(p.coreCount) - p.cycleUtilization)
 	wasBusy := now.UnixNano() < p.busyDeadline.Load()
 	if p.processUtilization > busyUtilization || wasBusy && p.processUtilization > busyUtilization/2 {
 		p.busyDeadline.Store(now.Add(8 * paceWindow).UnixNano())
@@ -268,6 +282,7 @@ func (p *Pacer) setMode(isPaced bool, trialPeriod int64) {
 // input unread.
 func (p *Pacer) RecordCycle(duration time.Duration, isBehind bool) {
 	p.window.wasBehind = p.window.wasBehind || isBehind
+	p.window.cycleTime += duration
 	if !p.isPaced {
 		return
 	}

@@ -49,6 +49,10 @@ type Config struct {
 	Poller *Poller
 	// WaitForMemory, if set, runs before a large frame of a client or a worker is read. It may block.
 	WaitForMemory func()
+	// AllocateExtent, if set, returns the memory for Conn.TakeExtent.
+	AllocateExtent func(sizeBytes int) []byte
+	// AwaitCore, if set, precedes each part of an extent that is sent or received. It may block briefly.
+	AwaitCore func()
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Metrics may be nil.
@@ -99,6 +103,9 @@ func (c Config) applyDefaults() *Config {
 	}
 	if c.Metrics == nil {
 		c.Metrics = discardedMetrics{}
+	}
+	if c.AwaitCore == nil {
+		c.AwaitCore = func() {}
 	}
 	if c.MakeClientTLS == nil {
 		c.MakeClientTLS = c.Security.MakeClientTLS

@@ -33,6 +33,10 @@ type Conn struct {
 	inputBudget   security.Memory
 	waitForMemory func()
 	inputProgress InputProgress
+	// allocateExtent and awaitCore are those of the Config. extent belongs to whoever reads the connection.
+	allocateExtent func(sizeBytes int) []byte
+	awaitCore      func()
+	extent         []byte
 	// inputDelay belongs to whoever reads the connection.
 	inputDelay time.Duration
 	// idleTimeout is 0 for a connection that may stay idle.
@@ -54,6 +58,7 @@ func newConn(s *socket, local, remote *wire.Hello, config *Config) *Conn {
 	return &Conn{
 		socket: s, remote: remote, version: min(local.MaxVersion, remote.MaxVersion), limits: &config.Limits, poller: config.Poller,
 		inputPolicy: selectPolicy(remote.Role), outputPolicy: selectPolicy(local.Role), lifetime: lifetime, cancel: cancel,
+		allocateExtent: config.AllocateExtent, awaitCore: config.AwaitCore,
 	}
 }
 
@@ -218,6 +223,9 @@ func (c *Conn) drainQueue(remainder []byte, owner *buffer, nextIndex int) {
 }
 
 func (c *Conn) encryptChunk(next chunk) ([]byte, *buffer) {
+	if next.loan != nil {
+		c.awaitCore()
+	}
 	data, owner, err := c.socket.encryptData(next.data)
 	if err != nil {
 		c.CloseWithError(fmt.Errorf("encrypt: %w", err))

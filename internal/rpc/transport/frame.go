@@ -28,10 +28,14 @@ type Message interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
+func encodeHeader(frame []byte, frameType wire.FrameType, frameLength int) {
+	binary.BigEndian.PutUint32(frame, uint32(frameLength-headerBytes))
+	frame[4] = byte(frameType)
+}
+
 // encodeFrame fills frame, whose length is headerBytes plus the size of message.
 func encodeFrame(frame []byte, frameType wire.FrameType, message Message) error {
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerBytes))
-	frame[4] = byte(frameType)
+	encodeHeader(frame, frameType, len(frame))
 	_, err := message.MarshalToSizedBufferVT(frame[headerBytes:])
 	return err
 }

@@ -181,12 +181,17 @@ func (l *Link) Enqueue(frameType wire.FrameType, message Message) bool {
 	if conn := l.current.Load(); conn != nil {
 		return conn.Enqueue(frameType, message)
 	}
+	payloadBytes := message.SizeVT()
+	return l.startDial() && payloadBytes <= MaxPeerFrameBytes && l.dialQueue.appendFrame(frameType, message, payloadBytes, dialQueueBytes, time.Time{})
+}
+
+// startDial reports whether a dial is running. It requires the mutex.
+func (l *Link) startDial() bool {
 	if !l.dialling && !time.Now().Before(l.redialTime) {
 		hadSuperseded := l.superseded.Load() != nil
 		l.dialling = l.mesh.startDialler(func() { l.runDialler(hadSuperseded) })
 	}
-	payloadBytes := message.SizeVT()
-	return l.dialling && payloadBytes <= MaxPeerFrameBytes && l.dialQueue.appendFrame(frameType, message, payloadBytes, dialQueueBytes, time.Time{})
+	return l.dialling
 }
 
 // Flush is Conn.Flush. Frames that wait for a dial are flushed when it completes.

@@ -17,9 +17,11 @@ const (
 	shortQueueReserveBytes = 2 << 20
 )
 
-// chunk is a buffer of whole frames.
+// chunk is a buffer of whole frames, or of a part of a frame with an extent.
 type chunk struct {
 	*buffer
+	// loan is nil unless the buffer is a part of an extent.
+	loan         *extentLoan
 	chargedBytes int64
 	// deadline is the latest one of the frames, or zero if one of them has none.
 	deadline time.Time
@@ -104,7 +106,11 @@ func (q *sendQueue) releaseMemory(released chunk) {
 	if released.chargedBytes != 0 {
 		q.budget.Release(released.chargedBytes)
 	}
-	released.releaseToPool()
+	if loan := released.loan; loan == nil {
+		released.releaseToPool()
+	} else if loan.chunkCount--; loan.chunkCount == 0 {
+		loan.release()
+	}
 }
 
 // releaseChunks frees chunks that came from q, and returns their slice for reuse.

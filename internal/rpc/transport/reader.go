@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -201,19 +202,28 @@ func (r *reader) readLargeFrame() error {
 		r.conn.waitForMemory()
 		r.conn.inputProgress.isWaitingForMemory.Store(false)
 	}
-	frame := acquireBuffer(length)
-	defer frame.releaseToPool()
-	data := frame.data[:length]
 	if err := r.conn.socket.direct.SetReadDeadline(deadline); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(r.conn.inputProgress.TrackReader(r.conn.socket.stream), data[copy(data, prefix):]); err != nil {
+	readFrame := r.readWholeFrame
+	if r.conn.allocateExtent != nil && IsPeerRole(r.conn.remote.Role) && r.conn.remote.TrafficClass == wire.TrafficClass_TRAFFIC_CLASS_COPY {
+		readFrame = r.readExtentFrame
+	}
+	if err := readFrame(io.MultiReader(bytes.NewReader(prefix), r.conn.inputProgress.TrackReader(r.conn.socket.stream)), length); err != nil {
 		return fmt.Errorf("read a frame of %d bytes within %v: %w", length, timeout, err)
 	}
-	frames, _, _, err := r.conn.inputPolicy.decodeFrames(r.frames[:0], data)
-	if err != nil {
+	return r.extendIdleDeadline()
+}
+
+// readWholeFrame takes a frame of length bytes, whose header is valid.
+func (r *reader) readWholeFrame(input io.Reader, length int) error {
+	frame := acquireBuffer(length)
+	defer frame.releaseToPool()
+	data := frame.data[:length]
+	if _, err := io.ReadFull(input, data); err != nil {
 		return err
 	}
+	frames, _, _, err := r.conn.inputPolicy.decodeFrames(r.frames[:0], data)
 	r.deliverFrames(frames)
-	return r.extendIdleDeadline()
+	return err
 }

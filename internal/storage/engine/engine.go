@@ -121,25 +121,38 @@ type Cursor interface {
 	Close()
 }
 
-// BaseCursor is a Cursor whose extents a copy can take as they are stored. Its methods precede the first ReadRows.
+// BaseCursor is a Cursor whose blocks a copy can take as they are stored.
 type BaseCursor interface {
-	Cursor
-	// IterateExtents yields, in key order and until they exceed maxBytes, the stored extents of the query. It yields none
-	// unless the cursor is the query's oldest source.
-	IterateExtents(maxBytes int64) iter.Seq[BaseExtent]
+	// PlanBase takes all cursors of the snapshot.
+	PlanBase(cursors []Cursor, limits BaseLimits) Base
 }
 
-// BaseExtent is valid until its BaseCursor is closed.
-type BaseExtent interface {
-	GetRange() keys.Range
+// PlanBase takes an unread result of Engine.OpenSnapshot. It returns nil if the rows are better encoded again. It does not block.
+func PlanBase(cursors []Cursor, limits BaseLimits) Base {
+	if len(cursors) == 0 {
+		return nil
+	}
+	return cursors[0].(BaseCursor).PlanBase(cursors, limits)
+}
+
+// BaseLimits bounds a Base.
+type BaseLimits struct {
+	// UsualBytes is the size of a chunk. MaxBytes, which is larger, bounds the stored rows of all cursors in the Base's range.
+	UsualBytes, MaxBytes int64
+	MaxLayerCount        int
+}
+
+// Base is the rows that the oldest cursors of a snapshot have from its first key on, for a copy that takes their blocks as
+// they are stored. It is valid until one of those cursors is closed.
+type Base interface {
+	GetEnd() []byte
+	CountCursors() int
+	// GetSize returns the stored size of the rows of all cursors up to GetEnd.
 	GetSize() int64
-	// IsWhole is false if the extent has a row outside the query, or that a range deletion or horizon has removed.
-	IsWhole(horizon partition.Horizon) bool
-	// MeasureNewerBytes returns the stored size of the engine's newer rows in keyRange.
-	MeasureNewerBytes(keyRange keys.Range) int64
-	// ReadPortable blocks. It returns nil if the read or a checksum fails; the cursor's rows then locate the damage.
-	ReadPortable(allocate func(sizeBytes int) []byte) []byte
-	// ReviewDelete returns false if the extent has no row of key. hiddenBytes estimates a large one.
+	// ReadLayers blocks, and returns the base of a stack of package run, without the items that horizon covers. That is empty
+	// if no row is left, or if a read or a checksum fails; the cursors' rows then locate the damage.
+	ReadLayers(horizon partition.Horizon, allocate func(sizeBytes int) []byte) []byte
+	// ReviewDelete returns false if the Base has no row of key. hiddenBytes estimates large ones.
 	ReviewDelete(key []byte) (hiddenBytes int64, isNeeded bool)
 }
 
@@ -175,7 +188,9 @@ type Options struct {
 	// AwaitCore, unless it is nil, follows every RowsPerStep rows of a flush or merge that is not urgent. It blocks briefly
 	// while requests need the core.
 	AwaitCore func()
-	Logger    *slog.Logger
+	// AwaitCopyStep, unless it is nil, is AwaitCore for the reads and writes of a copy's chunks.
+	AwaitCopyStep func()
+	Logger        *slog.Logger
 	// IsReadOnly opens files that will only be read. Nothing runs in the background, and only the salvage of damage
 	// changes a file. Close is then allowed after a failure.
 	IsReadOnly bool

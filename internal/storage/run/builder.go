@@ -91,7 +91,27 @@ func (b *Builder) IsNewHash(key []byte) bool {
 // AddRow appends a put or a delete. It panics unless the key is in the table of the last one, and above it.
 func (b *Builder) AddRow(row *partition.Mutation) {
 	key := row.Key
-	shared := measureCommonPrefix(b.lastKey, key)
+	shared := b.indexRow(row)
+	if b.selectBlock(key, shared) {
+		shared = 0
+	}
+	tag := uint64(len(row.Value))<<kindBits | kindPut
+	value := row.Value
+	if row.Operation == partition.OperationDelete {
+		tag, value = kindDelete, nil
+	}
+	payload := binary.AppendUvarint(binary.AppendUvarint(b.payload, uint64(shared)), uint64(len(key)-shared))
+	payload = append(append(binary.AppendUvarint(payload, tag), key[shared:]...), value...)
+	if partition.HasExpiry(value) {
+		b.expiry.addRow(row, len(payload)-len(b.payload))
+	}
+	b.payload = payload
+}
+
+// indexRow adds a row to the counts and filters. It returns the length of the common prefix with the previous key.
+func (b *Builder) indexRow(row *partition.Mutation) (shared int) {
+	key := row.Key
+	shared = measureCommonPrefix(b.lastKey, key)
 	isAbove := shared < len(key) && (shared == len(b.lastKey) || key[shared] > b.lastKey[shared])
 	if len(key) < MinKeyBytes || !isAbove || b.rowCount > 0 && shared < tableBytes {
 		panic(fmt.Sprintf("the key %x cannot follow the key %x in an extent", key, b.lastKey))
@@ -101,25 +121,13 @@ func (b *Builder) AddRow(row *partition.Mutation) {
 	}
 	b.addToFilters(key, shared)
 	b.lastKey = append(b.lastKey[:shared], key[shared:]...)
-	if b.selectBlock(key, shared) {
-		shared = 0
-	}
-	tag := uint64(len(row.Value))<<kindBits | kindPut
-	value := row.Value
 	if row.Operation == partition.OperationDelete {
-		tag, value = kindDelete, nil
 		b.deleteCount++
-	}
-	if len(value) >= largeValueBytes {
-		b.filterHashes = append(b.filterHashes, hashLargeRow(key, len(value) >= hugeValueBytes))
+	} else if len(row.Value) >= largeValueBytes {
+		b.filterHashes = append(b.filterHashes, hashLargeRow(key, len(row.Value) >= hugeValueBytes))
 	}
 	b.rowCount++
-	payload := binary.AppendUvarint(binary.AppendUvarint(b.payload, uint64(shared)), uint64(len(key)-shared))
-	payload = append(append(binary.AppendUvarint(payload, tag), key[shared:]...), value...)
-	if partition.HasExpiry(value) {
-		b.expiry.addRow(row, len(payload)-len(b.payload))
-	}
-	b.payload = payload
+	return shared
 }
 
 // addToFilters takes the next key, which has shared bytes in common with lastKey.
@@ -157,22 +165,30 @@ func (b *Builder) selectBlock(key []byte, shared int) (isFirst bool) {
 	if isNewHash && len(b.payload) >= b.blockBytes || !isNewHash && len(b.payload) >= b.hashLimit {
 		b.finishBlock()
 	}
-	isFirst = len(b.payload) == 0
 	if isNewHash {
 		b.hashLimit = len(b.payload) + maxKeyBlockFactor*b.blockBytes
-	} else if isFirst {
+	}
+	if isFirst = len(b.payload) == 0; isFirst {
+		b.beginBlock(key, shared)
+	}
+	return isFirst
+}
+
+// beginBlock takes the first key of a block, which has shared bytes in common with the previous key.
+func (b *Builder) beginBlock(key []byte, shared int) {
+	if shared >= MinKeyBytes {
 		suffix := key[MinKeyBytes : shared+1]
 		b.suffixes = append(b.suffixes, suffix...)
-		b.separators = binary.LittleEndian.AppendUint32(b.separators, uint32(len(b.blocks)/blockEntryBytes))
+		b.separators = binary.LittleEndian.AppendUint32(b.separators, uint32(b.countBlocks()))
 		b.separators = binary.LittleEndian.AppendUint32(b.separators, uint32(len(b.suffixes)))
 		entryBytes := blockEntryBytes + separatorEntryBytes + len(suffix)
 		b.hashLimit = max(maxKeyBlockFactor*b.blockBytes, entryBytes*separatorDivisor*b.blockBytes/DefaultBlockBytes)
 	}
-	if isFirst {
-		b.blocks = binary.LittleEndian.AppendUint64(b.blocks, binary.BigEndian.Uint64(key[tableBytes:]))
-	}
-	return isFirst
+	b.blocks = binary.LittleEndian.AppendUint64(b.blocks, binary.BigEndian.Uint64(key[tableBytes:]))
 }
+
+// countBlocks counts the finished blocks.
+func (b *Builder) countBlocks() int { return len(b.blocks) / blockEntryBytes }
 
 func (b *Builder) compressBlock() (codec byte, content []byte) {
 	if compressed := b.findOfferedBlock(); compressed != nil {
@@ -191,21 +207,29 @@ func (b *Builder) compressBlock() (codec byte, content []byte) {
 	return codec, content
 }
 
-func (b *Builder) finishBlock() {
+func (b *Builder) finishBlock() (block []byte) {
 	b.payloadBytes += int64(len(b.payload))
-	codec, content := b.compressBlock()
+	block = b.appendBlock(b.compressBlock())
+	b.payload = b.payload[:0]
+	return block
+}
+
+// appendBlock ends the open block, and returns its bytes in Output.
+func (b *Builder) appendBlock(codec byte, content []byte) (block []byte) {
 	start := len(b.Output)
 	b.Output = append(append(binary.LittleEndian.AppendUint64(b.Output, 0), codec), content...)
-	block := b.Output[start:]
-	binary.LittleEndian.PutUint64(block, hashBlock(b.salt, len(b.blocks)/blockEntryBytes, block))
+	block = b.Output[start:]
+	binary.LittleEndian.PutUint64(block, hashBlock(b.salt, b.countBlocks(), block))
 	b.size += int64(len(block))
 	b.blocks = binary.LittleEndian.AppendUint32(b.blocks, uint32(b.size))
-	b.payload = b.payload[:0]
+	return block
 }
 
 // Finish appends the rest of an extent that is not empty to Output.
 func (b *Builder) Finish(filterBitsPerKey int) (*Index, Descriptor) {
-	b.finishBlock()
+	if len(b.payload) > 0 {
+		b.finishBlock()
+	}
 	start := len(b.Output)
 	for _, number := range [...]uint64{b.salt, uint64(b.rowCount), uint64(b.deleteCount)} {
 		b.Output = binary.AppendUvarint(b.Output, number)

@@ -15,8 +15,13 @@ import (
 //
 //	base | overlay | stackMarker (4 bytes) | length of the base (8, little-endian)
 //
-// The base is a portable extent as the source has stored it. The overlay, which may be empty, is one with the newer puts
-// and deletes. A stack is never stored as a whole.
+// The overlay, which may be empty, is a portable extent with the newer puts and deletes. The base has the source's stored
+// blocks, as a portable extent of one run. From cluster version 6 on it can be a stack itself, with such an extent for each
+// of several runs. All these extents are the stack's layers, and only the oldest has no delete. A stack is never stored as
+// a whole.
+
+// MaxBaseLayerCount bounds the layers of a base. Each becomes a run of the receiver.
+const MaxBaseLayerCount = 15
 
 // stackMarker exceeds the IndexBytes of any trailer.
 const stackMarker = math.MaxUint32
@@ -37,7 +42,7 @@ func (e *PortableEncoder) SetBase(base []byte) {
 	e.memory, e.builder.Output, e.baseBytes = e.builder.Output, base, len(base)
 }
 
-// AddDelete requires SetBase. hiddenBytes is the base's Index.EstimateLargeRow of key.
+// AddDelete requires SetBase. hiddenBytes is the sum of the base's Index.EstimateLargeRow of key.
 func (e *PortableEncoder) AddDelete(key []byte, hiddenBytes int64) {
 	e.builder.AddRow(&partition.Mutation{Operation: partition.OperationDelete, Key: key})
 	e.builder.DeletedBytes += hiddenBytes
@@ -49,7 +54,24 @@ func (e *PortableEncoder) finishStack() []byte {
 		_, descriptor := b.Finish(SmallRunFilterBits)
 		b.Output = AppendTrailer(b.Output, descriptor)
 	}
-	return AppendTrailer(b.Output, Descriptor{IndexBytes: stackMarker, IndexChecksum: uint64(e.baseBytes)})
+	return AppendStackTrailer(b.Output, e.baseBytes)
+}
+
+// AppendStackTrailer turns a base of baseBytes and the overlay that follows it into a stack.
+func AppendStackTrailer(layers []byte, baseBytes int) []byte {
+	return AppendTrailer(layers, Descriptor{IndexBytes: stackMarker, IndexChecksum: uint64(baseBytes)})
+}
+
+// ListLayers returns the portable extents of a stack, oldest first, or the argument itself if that is none.
+func ListLayers(stack []byte) (layers [][]byte) {
+	for base, overlay := SplitStack(stack); base != nil; base, overlay = SplitStack(stack) {
+		if stack = base; len(overlay) > 0 {
+			layers = append(layers, overlay)
+		}
+	}
+	layers = append(layers, stack)
+	slices.Reverse(layers)
+	return layers
 }
 
 // SplitStack returns the parts of a stack. For any other bytes, base is nil.
@@ -67,21 +89,32 @@ func SplitStack(stack []byte) (base, overlay []byte) {
 // GetTrailer returns the bytes of a portable extent whose checksum covers its index, and through that the salt of its blocks.
 func GetTrailer(portable []byte) []byte { return portable[len(portable)-trailerBytes:] }
 
-// VerifyBase checks every checksum of a portable extent, and that its index names only puts inside keyRange. It decodes no row.
-func VerifyBase(base []byte, keyRange keys.Range) error {
-	index, err := openInRange(base, keyRange)
-	if err != nil {
-		return err
-	}
-	if index.DeleteCount != 0 {
-		return fmt.Errorf("%w: a base has %d deletes", ErrInvalid, index.DeleteCount)
-	}
-	for blockNumber := range index.CountBlocks() {
-		if err := verifyBlock(index, blockNumber, base[index.GetBlockOffset(blockNumber):index.GetBlockOffset(blockNumber+1)]); err != nil {
+// VerifyBase checks every checksum of the base of a stack, that its indexes name only keys inside keyRange, and that its
+// oldest layer has no delete. It decodes no row. endStep, which may be nil, is called about every 50 µs.
+func VerifyBase(base []byte, keyRange keys.Range, endStep func()) error {
+	for layerIndex, layer := range ListLayers(base) {
+		index, err := VerifyChecksums(layer, keyRange, endStep)
+		if err != nil {
 			return err
+		}
+		if layerIndex == 0 && index.DeleteCount != 0 {
+			return fmt.Errorf("%w: the oldest layer has %d deletes", ErrInvalid, index.DeleteCount)
 		}
 	}
 	return nil
+}
+
+// VerifyChecksums is VerifyBase for one portable extent, which may have deletes.
+func VerifyChecksums(portable []byte, keyRange keys.Range, endStep func()) (*Index, error) {
+	const blocksPerStep = 256
+	index, err := openInRange(portable, keyRange)
+	for blockNumber := 0; err == nil && blockNumber < index.CountBlocks(); blockNumber++ {
+		if endStep != nil && blockNumber%blocksPerStep == 0 {
+			endStep()
+		}
+		err = verifyBlock(index, blockNumber, portable[index.GetBlockOffset(blockNumber):index.GetBlockOffset(blockNumber+1)])
+	}
+	return index, err
 }
 
 // VisitOverlay is VisitPortable for an overlay.

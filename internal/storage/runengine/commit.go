@@ -8,9 +8,11 @@ import (
 
 // writtenChange is a Change whose rows are in extents.
 type writtenChange struct {
-	segments, overlay []segment
-	isBase            bool
-	chunkFile         *dataFile
+	segments []segment
+	// overlays holds the further layers of a chunk, oldest first.
+	overlays  [][]segment
+	isBase    bool
+	chunkFile *dataFile
 }
 
 // Commit implements engine.Engine. After an error none of the changes has taken effect.
@@ -59,7 +61,8 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 	}
 	writer := e.commitWriter
 	if change.Extent != nil {
-		written.segments, written.overlay, err = writer.writeChunkExtents(plan, change.Extent)
+		e.merges.recordCopy()
+		written.segments, written.overlays, err = writer.writeChunkExtents(plan, change.Extent)
 		return written, err
 	}
 	hasOutput := false
@@ -137,5 +140,5 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 	}
 	addOwnerLocked(p, written.segments)
 	runs := insertSegments(removeRanges(p.current.runs, deleted, selectAll), sequence, written.segments)
-	e.installLocked(p, insertOverlayLocked(p, runs, written.overlay), progress)
+	e.installLocked(p, insertOverlaysLocked(p, runs, written.overlays), progress)
 }

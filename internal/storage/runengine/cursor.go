@@ -45,8 +45,6 @@ type runCursor struct {
 	purpose   readPurpose
 	keyRange  keys.Range
 	isReverse bool
-	// isBase is true if the cursor reads the base run of pinned.
-	isBase bool
 	// absentItemCount is that of the partition if the query is of one item, and otherwise nil.
 	absentItemCount *atomic.Int64
 	// isExtra is true until the first read if the query also has a cursor of a newer run.
@@ -140,7 +138,6 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 			cursor.absentItemCount = pinned.absentItemCount
 		}
 		cursor.horizon = pinned.horizon
-		cursor.isBase = pinned.runs[index].sequence == baseSequence
 		cursor.pinned = pinned
 		pinned.referenceCount.Add(1)
 		cursors = append(cursors, cursor)

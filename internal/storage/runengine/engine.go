@@ -41,6 +41,8 @@ type Engine struct {
 	reads   wait.StallDetector
 	// lastSalt is that of the latest extent.
 	lastSalt atomic.Uint64
+	// copyDeadline is the time until which merges yield to copies.
+	copyDeadline atomic.Int64
 	// commitWriter belongs to the caller of Commit.
 	commitWriter *extentWriter
 	// lacksManifest, which does too, is true if the disk was full when the store was created.
@@ -92,6 +94,9 @@ type partitionState struct {
 // Open opens or creates the engine in directory. Damage is added to common.Damage, and is no error.
 func Open(directory string, common engine.Options, options Options) (*Engine, error) {
 	options.setDefaults(directory)
+	if common.AwaitCopyStep == nil {
+		common.AwaitCopyStep = func() {}
+	}
 	e := &Engine{common: common, options: options, partitions: map[id.Partition]*partitionState{}}
 	e.merges.engine, e.syncer.engine, e.retrier.engine, e.buffers.arena = e, e, e, common.Arena
 	e.files = fileTable{fileSystem: options.FS, directory: directory, maxOpenCount: options.MaxOpenFiles}

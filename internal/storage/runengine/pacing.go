@@ -6,12 +6,13 @@ const (
 	// maxChargedTime limits what one write of a merge is charged. It is twice the CPU time of writeBufferBytes, and a longer
 	// interval has waited for the disk or for a processor.
 	maxChargedTime = 1500 * time.Microsecond
-	// From minContendedQueryRate queries a second on, merges write at most minMergeRate bytes a second plus
+	// From minContendedQueryRate queries a second on, and for copyMemory after a chunk of a copy, merges write at most minMergeRate bytes a second plus
 	// mergeRateFactor times the rate of commits. A steady state needs about 2.3 times, so a backlog shrinks too.
 	minContendedQueryRate = 500
 	minMergeRate          = 2 << 20
 	mergeRateFactor       = 4.0
 	rateSampleInterval    = time.Second
+	copyMemory            = time.Second
 	// Merges without any pacing would overload a busy node, so behindSpeedFactor comes first.
 	behindSpeedFactor = 2
 	// rateMemory is the time constant of the rate of commits, which a checkpoint makes uneven.
@@ -57,7 +58,7 @@ func (s *mergeScheduler) paceMerge(start time.Duration, byteCount int) time.Dura
 	}
 	e.mutex.Lock()
 	p := &s.pacer
-	if p.sampleRates(now, &e.statistics); p.queryRate >= minContendedQueryRate {
+	if p.sampleRates(now, &e.statistics); p.queryRate >= minContendedQueryRate || now < time.Duration(e.copyDeadline.Load()) {
 		reserved = max(reserved, time.Duration(float64(byteCount)/(minMergeRate+mergeRateFactor*p.commitRate)*float64(time.Second)))
 	}
 	if e.behindCount.Load() > 0 {
@@ -71,4 +72,9 @@ func (s *mergeScheduler) paceMerge(start time.Duration, byteCount int) time.Dura
 	}
 	e.options.Sleep(delay)
 	return e.options.GetTime()
+}
+
+// recordCopy follows the read or the write of a chunk. A missing replica is more urgent than the merges that can wait.
+func (s *mergeScheduler) recordCopy() {
+	s.engine.copyDeadline.Store(int64(s.engine.options.GetTime() + copyMemory))
 }

@@ -45,6 +45,8 @@ type policyState struct {
 	itemFilterCommitsLeft int
 	// isCopying suspends merges into the base run, which would rewrite what the copy has just written.
 	isCopying bool
+	// overlaySequence is the newest run to which the chunks of that copy have added. Merges of those are suspended too.
+	overlaySequence uint64
 	// lacksSpace lets a small merge precede the large one that has not fitted on the disk.
 	lacksSpace bool
 	// needsRewriteForSpace is true from a lack of space until the next merge into the base run, which may free some.
@@ -59,7 +61,9 @@ func (s *policyState) recordCommit(change *engine.Change) {
 	if s.absentItemCount.Swap(0)*bytesPerAbsentItem > int64(change.ByteCount) {
 		s.itemFilterCommitsLeft = itemFilterCommitCount
 	}
-	s.isCopying = change.IsCopying
+	if s.isCopying = change.IsCopying; !s.isCopying {
+		s.overlaySequence = baseSequence
+	}
 }
 
 func (s *policyState) needsItemFilter() bool { return s.itemFilterCommitsLeft > 0 }
@@ -94,7 +98,7 @@ func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan
 		return plan, false
 	}
 	// Runs that are newer than those of the running merges are independent of them.
-	minSequence := uint64(baseSequence)
+	minSequence := p.policy.overlaySequence
 	for _, running := range p.merges {
 		minSequence = max(minSequence, running.highSequence)
 	}

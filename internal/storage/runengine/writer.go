@@ -12,7 +12,7 @@ import (
 const (
 	writeBufferBytes = 256 << 10
 	// A write of a chunk from its own memory has at most maxUnbufferedBytes, because a sync of the WAL can queue behind it.
-	maxUnbufferedBytes = 1 << 20
+	maxUnbufferedBytes = 512 << 10
 	// minAvailableBytes is left for the WAL, besides the space for a manifest record. It is less than a ballast file, so
 	// that deletes can free a disk that another program has filled.
 	minAvailableBytes = 1 << 20

@@ -18,6 +18,7 @@ type recordingEncoder struct {
 }
 
 func (e *recordingEncoder) SetExpectedEnd(end []byte) { e.expectedEnd = end }
+func (e *recordingEncoder) GetMaxLayerCount() int     { return run.MaxBaseLayerCount }
 
 func TestSnapshotOfExtentFreezesOnlyForSessions(t *testing.T) {
 	const byteLimit = 1 << 10

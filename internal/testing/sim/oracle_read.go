@@ -163,6 +163,9 @@ type checkedBase struct {
 
 func (b checkedBase) SetBase(base []byte) {
 	b.read.cache.database.node.world.counters["path: extent sent as it is stored"]++
+	if len(run.ListLayers(base)) > 1 {
+		b.read.cache.database.node.world.counters["path: several runs sent as they are stored"]++
+	}
 	b.read.base = run.DecodePortable(base)
 	b.BaseVisitor.SetBase(base)
 }
