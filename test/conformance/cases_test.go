@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -57,6 +58,17 @@ func checkErrors(s suite, workflowID string) {
 	}
 	// The node itself refuses a call of a method that no worker has, so only a message reaches the SDK.
 	message = client.Message{Type: "conformance", ID: workflowID + "-absent", Method: "absent"}
+	s.waitUntil("the node refuses a call of the absent method", func() error {
+		ctx, cancel := context.WithTimeout(s.Context(), 300*time.Millisecond) // The client repeats the call until then.
+		defer cancel()
+		_, err := s.client.Call(ctx, message)
+		if err == nil || errors.Is(err, client.ErrHandlerFailed) {
+			s.Fatalf("the call of an absent method returned %v, expected the node's refusal", err)
+		} else if strings.Contains(err.Error(), `no worker has registered the method "absent"`) {
+			return nil
+		}
+		return err
+	})
 	if err := s.client.Send(s.Context(), message); err != nil {
 		s.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/forks"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -325,4 +327,20 @@ func TestPrimaryOfLostHistoryChangesNoReplica(t *testing.T) {
 	})
 	testutil.RequireValue(t, "the promised number", n.getReplica().promised, c.number)
 	c.requireRejoin()
+}
+
+func TestIntactVoterThatHasMissedAllForksIsDeleted(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireOutcome(c.putValue(0, "name", "committed"), outcomeSucceeded)
+	c.advanceTime(time.Second)
+	c.nodes[0].isCutOff = true
+	for range forks.MaxCount + 1 {
+		c.promoteInDoubt(0)
+	}
+	c.deleteReplica(c.listForks())
+	var violation error
+	if c.nodes[0].getReplica().role == roleQuarantined {
+		violation = errors.New("the replica is quarantined, although the partition has all its entries")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

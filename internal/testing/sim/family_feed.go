@@ -14,6 +14,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // The feed family creates and deletes subscriptions, and stops their consumers. Its oracle derives the expected changes from
@@ -86,6 +87,7 @@ func setUpFeed(w *world) {
 		hasReportedGap: map[string]bool{}, outageEnds: map[string]time.Duration{},
 	}
 	w.hooks.onCommit.subscribe(o.observeCommit)
+	w.hooks.onCommand.subscribe(func(event commandEvent) { o.checkFailedSubscriptions(event.command) })
 	w.hooks.onFinalCheck.subscribe(func(*world) { o.checkCompleteness() })
 	if o.isEnabled = w.isSelected("feed") && (slices.Contains(w.selection.Focus, "feed") || w.drawChance(0.3)); o.isEnabled {
 		w.workerCount = max(w.workerCount, 1)
@@ -260,11 +262,20 @@ func (o *feedOracle) findFailedSubscriptionID() (failedID uint64) {
 	return failedID
 }
 
-func (o *feedOracle) checkCompleteness() {
-	if o.findFailedSubscriptionID() != 0 &&
-		!slices.ContainsFunc(o.world.oracle.allPartitions, func(record *partitionRecord) bool { return record.forks.permitsQuarantine() }) {
-		o.world.reportViolation("feed: the subscriptions have a gap without a forced recovery or a rollback")
+// checkFailedSubscriptions requires that a promotion ends subscriptions only after their own table was permitted to lose entries.
+func (o *feedOracle) checkFailedSubscriptions(command *wire.ReplicaCommand) {
+	table := command.Configuration.GetTable()
+	if command.Type != wire.CommandType_COMMAND_TYPE_PROMOTE || table.GetFailedSubscriptionId() == 0 {
+		return
 	}
+	if !slices.ContainsFunc(o.world.oracle.allPartitions, func(record *partitionRecord) bool {
+		return record.id.GetTable() == id.Table(table.Id) && record.forks.permitsQuarantine()
+	}) {
+		o.world.reportViolation("feed: the subscriptions of table %q have a gap without an earlier forced recovery or rollback", table.Name)
+	}
+}
+
+func (o *feedOracle) checkCompleteness() {
 	pending := slices.Clone(o.changes)
 	if !o.world.runUntil(quiescenceTimeout, func() bool {
 		for len(pending) > 0 && o.isSettled(pending[0]) {

@@ -94,15 +94,16 @@ func (s *settingsState) checkEntry(w *world, event commitEvent) {
 }
 
 // isReplyToRequest reports whether deletedKey is that of a request record, and mutation stores a result in the inbox of the same
-// workflow ID. Together they move the record, and consume nothing.
+// workflow. Together they move the record, and consume nothing.
 func isReplyToRequest(mutation partition.Mutation, deletedKey []byte) bool {
 	if mutation.Operation != partition.OperationPut || findKind(mutation.Key) != kindInbox || findKind(deletedKey) != kindTimer {
 		return false
 	}
-	_, timerName := workflowrecord.SplitName(deletedKey[keys.MeasurePrefix(deletedKey):])
+	timerType, timerName := workflowrecord.SplitName(deletedKey[keys.MeasurePrefix(deletedKey):])
+	inboxType, _ := workflowrecord.SplitName(mutation.Key[keys.MeasurePrefix(mutation.Key):])
 	message := &wire.StoredMessage{}
 	mustSucceed(message.UnmarshalVT(mutation.Value))
-	return workflowrecord.IsRequestName(string(timerName)) && workflowrecord.HasResult(message) &&
+	return workflowrecord.IsRequestName(string(timerName)) && workflowrecord.HasResult(message) && inboxType == timerType &&
 		keys.DecodePartitionKey(mutation.Key) == keys.DecodePartitionKey(deletedKey)
 }
 

@@ -44,6 +44,12 @@ func playScript(t *testing.T, nodeCount int, configure func(p *parameters), step
 
 // playScriptAfter is playScript with a function that runs before the table exists.
 func playScriptAfter(t *testing.T, nodeCount int, configure func(p *parameters), prepare, steps func(s *script)) {
+	if violation := findScriptViolation(nodeCount, configure, prepare, steps); violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+func findScriptViolation(nodeCount int, configure func(p *parameters), prepare, steps func(s *script)) error {
 	s := &script{world: newWorld(*scriptSeed, nil)}
 	s.isScripted = true
 	if *tracesScripts {
@@ -74,8 +80,9 @@ func playScriptAfter(t *testing.T, nodeCount int, configure func(p *parameters),
 		s.phases.checkFinalState()
 	})
 	if result.Violation != nil {
-		t.Fatal(result.Violation)
+		return result.Violation
 	}
+	return nil
 }
 
 func (s *script) waitUntil(description string, condition func() bool) {

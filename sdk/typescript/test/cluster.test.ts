@@ -172,6 +172,31 @@ test("a handler that blocks the event loop for longer than the timeouts of its s
   }
 });
 
+// It is expected to fail. README.md lists the known issue.
+test("the first handler that blocks the event loop runs once", async () => {
+  let runCount = 0;
+  const workflow = defineWorkflow({
+    name: "blocking-once",
+    createState: () => ({ count: 0 }),
+    methods: {
+      compute(step) {
+        if (++runCount === 1) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 8000);
+        return ++step.state.count;
+      },
+    },
+  });
+  const shutdown = new AbortController();
+  const options = { endpoints: cluster.endpoints, signal: shutdown.signal, onWarning: () => {} };
+  const worker = runWorker({ ...options, workflows: [workflow] });
+  try {
+    assert.equal(await client.call(workflow, "id", "compute", undefined), 1);
+  } finally {
+    shutdown.abort();
+    await worker;
+  }
+  assert.throws(() => assert.equal(runCount, 1), assert.AssertionError, "the known bug did not occur");
+});
+
 test("a scan crosses pages", async () => {
   const sortKeys = Array.from({ length: 1200 }, (_, index) => String(index).padStart(4, "0"));
   for (const half of [sortKeys.slice(0, 600), sortKeys.slice(600)])

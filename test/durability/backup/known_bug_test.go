@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -71,4 +72,19 @@ func TestResumedRestoreExceedsVersionsOfCompleteOne(t *testing.T) {
 		violation = fmt.Errorf("the restores have issued the versions %v", versions)
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+func TestCopyThatReplacesTableExpiresNoBackupOfOriginal(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	var originalID string
+	c.undoOnAllDisks(func() { originalID = c.createBackup(url).BackupID })
+	c.recreateDefaultTable()
+	c.createBackup(url, "--full")
+	c.runShortRetention(url)
+	_, err := c.runCommand("backup", "verify", url, "--backup", originalID)
+	if err != nil && !strings.Contains(err.Error(), "has no backup") {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, err)
 }

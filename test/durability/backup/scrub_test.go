@@ -180,15 +180,21 @@ func TestJobReadsItsShareAndListsEachPartitionOnce(t *testing.T) {
 	t.Parallel()
 	b := createLargeBackup(t)
 	var mutex sync.Mutex
-	var readKeys, listedPrefixes []string
+	var readKeys, listedPrefixes, retentionPrefixes []string
+	var hasWrittenSummary bool
 	b.server.onListing.Store(new(func(prefix string) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		listedPrefixes = append(listedPrefixes, prefix)
+		if strings.Contains(prefix, "/tables/") && !strings.HasSuffix(prefix, "/manifests/") {
+			if listedPrefixes = append(listedPrefixes, prefix); hasWrittenSummary {
+				retentionPrefixes = append(retentionPrefixes, prefix)
+			}
+		}
 	}))
 	b.server.setHook(func(method, key string) s3Error {
 		mutex.Lock()
 		defer mutex.Unlock()
+		hasWrittenSummary = hasWrittenSummary || method == http.MethodPut && strings.HasPrefix(key, "repository/backups/")
 		if method == http.MethodGet && slices.Contains(b.chunkKeys, key) {
 			readKeys = append(readKeys, key)
 		}
@@ -196,13 +202,16 @@ func TestJobReadsItsShareAndListsEachPartitionOnce(t *testing.T) {
 	})
 	// Retention lists the partitions once, when it deletes the full backup.
 	for round := range 2 {
-		readKeys, listedPrefixes = nil, nil
+		readKeys, listedPrefixes, retentionPrefixes = nil, nil, nil
 		firstSummaryKey := b.server.listKeys("repository/backups/")[0]
 		distinctCount := 0
 		for range 5 {
 			b.items.changeItems(t, b.newTableClient("orders"), 100, 64)
 			time.Sleep(time.Second)
 			earlierCount := len(readKeys)
+			mutex.Lock()
+			hasWrittenSummary = false
+			mutex.Unlock()
 			b.createBackup(b.url, "--table", "orders", "--keep", "1s")
 			distinctCount += len(slices.Compact(slices.Sorted(slices.Values(readKeys[earlierCount:]))))
 		}
@@ -213,12 +222,11 @@ func TestJobReadsItsShareAndListsEachPartitionOnce(t *testing.T) {
 				distinctCount, len(readKeys), count)
 		}
 		// Each of the 6 partitions has one cut in each job, and a task may be repeated.
-		listedPrefixes = slices.DeleteFunc(listedPrefixes, func(prefix string) bool {
-			return !strings.Contains(prefix, "/tables/") || strings.HasSuffix(prefix, "/manifests/")
-		})
 		if round > 0 && len(listedPrefixes) > 5*6*12/10 {
-			t.Fatalf("five jobs have listed %v, expected no listing by retention", listedPrefixes)
+			t.Fatalf("five jobs have listed %v, expected one listing for each cut", listedPrefixes)
 		}
+		testutil.RequireValue(t, fmt.Sprintf("whether retention has listed partitions in round %d (%v)", round, retentionPrefixes),
+			len(retentionPrefixes) > 0, round == 0)
 	}
 	b.requireOnlyReferencedObjects()
 	b.requireRestoredItems(b.url, "restored", b.items)

@@ -1,12 +1,14 @@
 package effects_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -53,6 +55,24 @@ func TestBusinessKeyAppliesWithinOneTable(t *testing.T) {
 }
 
 // The project assumes that tables without a scope share no workflow ID, sink and business key.
+// createOldTable gives the table an origin. Like a table from before cluster version 4 or the restore of one, it then has no business_key_scope.
+func createOldTable(t *testing.T, f *account.Fixture) *client.Client {
+	settings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{OriginalTableId: math.MaxUint32}}
+	_, err := f.Client.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "europe", PartitionCount: 1, Settings: settings})
+	testutil.RequireNoError(t, err)
+	return f.Client.SelectTable("europe")
+}
+
+func TestBusinessKeyAppliesWithinOneOldTable(t *testing.T) {
+	t.Parallel()
+	f := account.Start(t, harness.Options{})
+	var violation error
+	if key := chargeInvoice(t, f, f.Client, 1); chargeInvoice(t, f, createOldTable(t, f), 2) == key {
+		violation = fmt.Errorf("two tables have the key %s", key)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 func TestOldTablesShareBusinessKeysUntilOneGetsScope(t *testing.T) {
 	t.Parallel()
 	f := account.Start(t, harness.Options{})
@@ -66,11 +86,7 @@ func TestOldTablesShareBusinessKeysUntilOneGetsScope(t *testing.T) {
 	runCommand(t, f, "backup", "restore", repository, "--table", "restored")
 	testutil.RequireValue(t, "the warning for a table and its restore", hasWarning(), false)
 
-	// Like a table from before cluster version 4 or the restore of one, a table with this origin has no business_key_scope.
-	settings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{OriginalTableId: math.MaxUint32}}
-	_, err := f.Client.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "europe", PartitionCount: 1, Settings: settings})
-	testutil.RequireNoError(t, err)
-	europe := f.Client.SelectTable("europe")
+	europe := createOldTable(t, f)
 	sharedKey := chargeInvoice(t, f, f.Client, 1)
 	testutil.RequireValue(t, "the key in the second old table", chargeInvoice(t, f, europe, 2), sharedKey)
 	testutil.RequireValue(t, "the warning for two old tables", hasWarning(), true)
