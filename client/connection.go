@@ -85,13 +85,15 @@ const (
 type callStart struct {
 	// deadline may be zero. After it, the request is not written.
 	now, deadline time.Time
-	permit        permitUse
+	// timeout is that of pendingCall.
+	timeout time.Duration
+	permit  permitUse
 }
 
 // startCall sets request.Id and sends request. After an error nothing was sent and no event follows.
 func (c *connection) startCall(ctx context.Context, request *wire.Request, events chan callEvent, start callStart) error {
 	call := pendingCall{
-		events: events, callerContext: ctx, startTime: start.now.Sub(clockOrigin),
+		events: events, callerContext: ctx, startTime: start.now.Sub(clockOrigin), timeout: start.timeout,
 		isLarge: request.SizeVT() > maxSmallRequestBytes, hasPermit: start.permit != permitUnneeded,
 	}
 	c.mutex.Lock()

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -63,14 +62,14 @@ func (l *callLimiter) acquirePermit(ctx context.Context, request permitRequest) 
 		l.mutex.Unlock()
 		return true
 	}
-	if l.queue.rejectOperation(request) {
+	if l.queue.isFull() {
 		l.mutex.Unlock()
 		return false
 	}
 	waiter := l.queue.addWaiter(request)
 	l.mutex.Unlock()
 
-	timer := time.NewTimer(retry.GetMaxWait(request.remaining))
+	timer := request.startWaitTimer()
 	defer timer.Stop()
 	select {
 	case <-waiter.granted:

@@ -14,13 +14,19 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+// makeRequest returns the request of an operation that has waited for a primary for age.
+func makeRequest(age, timeout time.Duration) permitRequest {
+	startTime := time.Now().Add(-age)
+	return permitRequest{startTime: startTime, deadline: startTime.Add(timeout), isResumed: age != 0}
+}
+
 // makeFullLimiter returns an active limiter whose minCallLimit permits are taken.
 func makeFullLimiter(t *testing.T) *callLimiter {
 	t.Helper()
 	l := &callLimiter{}
 	l.finishCall(false, resultShed)
 	for index := range minCallLimit {
-		if !l.acquirePermit(t.Context(), permitRequest{startTime: time.Now(), remaining: time.Second}) {
+		if !l.acquirePermit(t.Context(), makeRequest(0, time.Second)) {
 			t.Fatalf("permit %d was refused", index)
 		}
 	}
@@ -30,7 +36,7 @@ func makeFullLimiter(t *testing.T) *callLimiter {
 // startWaiter returns the channel that receives the result of acquirePermit.
 func startWaiter(ctx context.Context, l *callLimiter, remaining time.Duration) <-chan bool {
 	results := make(chan bool, 1)
-	go func() { results <- l.acquirePermit(ctx, permitRequest{startTime: time.Now(), remaining: remaining}) }()
+	go func() { results <- l.acquirePermit(ctx, makeRequest(0, remaining)) }()
 	synctest.Wait()
 	return results
 }
@@ -47,24 +53,27 @@ func checkWaiter(t *testing.T, results <-chan bool, expected string) {
 	}
 }
 
-func TestLimiterRejectsByRemainingTime(t *testing.T) {
+func TestLimiterServesNewestOnlyBehindLongWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := makeFullLimiter(t)
-		oldest := startWaiter(t.Context(), l, time.Second)
-		time.Sleep(200 * time.Millisecond)
-		checkWaiter(t, startWaiter(t.Context(), l, time.Second), "refused")
 		ctx, cancel := context.WithCancel(t.Context())
-		first, second := startWaiter(ctx, l, time.Minute), startWaiter(ctx, l, time.Minute)
-		checkWaiter(t, oldest, "waiting")
-		time.Sleep(300 * time.Millisecond)
-		checkWaiter(t, oldest, "refused")
+		first, second := startWaiter(ctx, l, time.Second), startWaiter(ctx, l, time.Second)
+		time.Sleep(400 * time.Millisecond)
+		third, fourth, fifth := startWaiter(ctx, l, time.Second), startWaiter(ctx, l, time.Second), startWaiter(ctx, l, time.Second)
 		l.finishCall(true, resultAccepted)
 		checkWaiter(t, first, "granted")
+		time.Sleep(400 * time.Millisecond)
+		l.finishCall(true, resultAccepted)
+		checkWaiter(t, fifth, "granted")
 		checkWaiter(t, second, "waiting")
-		cancel()
+		time.Sleep(90 * time.Millisecond)
 		checkWaiter(t, second, "refused")
-		if l.queue.countWaiters() != 0 || l.permitCount != minCallLimit {
-			t.Fatalf("%d waiters and %d permits remain, expected 0 and %d", l.queue.countWaiters(), l.permitCount, minCallLimit)
+		l.finishCall(true, resultAccepted)
+		checkWaiter(t, third, "granted")
+		cancel()
+		checkWaiter(t, fourth, "refused")
+		if !l.queue.isEmpty() || l.permitCount != minCallLimit {
+			t.Fatalf("%d waiters and %d permits remain, expected 0 and %d", len(l.queue.waiters), l.permitCount, minCallLimit)
 		}
 	})
 }
@@ -73,7 +82,7 @@ func TestLimiterBoundsWaitersAndReleasesThemOnSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := makeFullLimiter(t)
 		for range maxWaitingCount - 1 {
-			go l.acquirePermit(t.Context(), permitRequest{startTime: time.Now(), remaining: time.Minute})
+			go l.acquirePermit(t.Context(), makeRequest(0, time.Minute))
 		}
 		synctest.Wait()
 		last := startWaiter(t.Context(), l, time.Minute)
@@ -114,7 +123,7 @@ func TestLimitReturnsToHalfAfterShedding(t *testing.T) {
 		{resultAccepted, 160, limitBefore/2 + 160*limitIncrement},
 	} {
 		for range step.callCount {
-			l.finishCall(l.acquirePermit(t.Context(), permitRequest{startTime: time.Now(), remaining: time.Second}), step.result)
+			l.finishCall(l.acquirePermit(t.Context(), makeRequest(0, time.Second)), step.result)
 		}
 		if l.limit != step.expectedLimit {
 			t.Fatalf("limit = %v after %d calls with result %d, expected %v", l.limit, step.callCount, step.result, step.expectedLimit)
@@ -151,14 +160,13 @@ func TestShedCallLimitsOnlyItsTableAndSize(t *testing.T) {
 func TestCallsThatResumeAfterOutageFailNoNewCall(t *testing.T) {
 	const timeout, serviceDuration, arrivalInterval = 5 * time.Second, 10 * time.Millisecond, time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(clockOrigin))
 		l := &callLimiter{}
 		l.finishCall(false, resultShed)
 		var failureCount atomic.Int64
 		var callers sync.WaitGroup
 		startCall := func(remaining time.Duration, isResumed bool) {
 			callers.Go(func() {
-				if l.acquirePermit(t.Context(), permitRequest{time.Now(), remaining, isResumed}) {
+				if l.acquirePermit(t.Context(), makeRequest(timeout-remaining, timeout)) {
 					time.Sleep(serviceDuration)
 					l.finishCall(true, resultUnanswered)
 				} else if !isResumed {

@@ -45,7 +45,8 @@ type operation struct {
 	ctx           context.Context
 	callerContext context.Context
 	stopContext   func()
-	deadline      time.Time
+	// startTime is the start of the timeout that ends at deadline.
+	startTime, deadline time.Time
 	// partition is 0 before the table is resolved, and for an operation that any node can serve.
 	partition id.Partition
 	search    *search
@@ -113,7 +114,7 @@ func (o *operation) setDeadline(ctx context.Context, now time.Time) {
 		deadline = now.Add(o.cluster.defaultTimeout)
 	}
 	o.ctx = ctx
-	o.deadline = deadline
+	o.startTime, o.deadline = now, deadline
 }
 
 // runAttempt sends the request once, and after a failure waits until the next attempt is due.
@@ -140,7 +141,7 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 		return false, nil
 	}
 	if limiter := connected.limiters.findLimiter(o); limiter != nil && limiter.isActive.Load() && !o.retry.IsUncertain() {
-		return o.sendWithPermit(target, connected, now, limiter)
+		return o.sendWithPermit(target, connected, limiter)
 	}
 	return o.sendAttempt(target, connected, now, nil)
 }
@@ -152,9 +153,9 @@ func (o *operation) isLimited() bool {
 }
 
 // sendWithPermit is sendAttempt for a node that sheds load.
-func (o *operation) sendWithPermit(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
-	hasPermit := limiter.acquirePermit(o.ctx, o.makePermitRequest(now))
-	now = time.Now()
+func (o *operation) sendWithPermit(target *peer, connected *connection, limiter *callLimiter) (finished bool, _ error) {
+	hasPermit := limiter.acquirePermit(o.ctx, o.makePermitRequest())
+	now := time.Now()
 	if o.isInterrupted(now) {
 		limiter.finishCall(hasPermit, resultUnanswered)
 		return true, o.makeInterruptionError()
@@ -180,7 +181,7 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 	}
 	err := o.startCall(connected, now, permit)
 	if errors.Is(err, errWindowFull) {
-		hasPermit, isRejected := o.waitForWindow(target, connected, now)
+		hasPermit, isRejected := o.waitForWindow(target, connected)
 		if !hasPermit {
 			connected.limiters.finishCall(o, limiter, resultUnanswered)
 			if isRejected {
@@ -216,7 +217,7 @@ func (o *operation) startCall(connected *connection, now time.Time, permit permi
 	o.request.TimeoutMs = uint32(min(max(o.deadline.Sub(now), 0)/time.Millisecond+1, math.MaxUint32))
 	o.applyPartitionLead()
 	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
-	return connected.startCall(o.ctx, &o.request, o.events, callStart{now: now, deadline: o.deadline, permit: permit})
+	return connected.startCall(o.ctx, &o.request, o.events, callStart{now: now, deadline: o.deadline, timeout: o.deadline.Sub(o.startTime), permit: permit})
 }
 
 // resetResponse presets the embedded messages, which UnmarshalVT then fills instead of allocating.

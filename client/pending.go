@@ -16,7 +16,9 @@ type pendingCall struct {
 	callerContext context.Context
 	startTick     uint64
 	// startTime is relative to clockOrigin.
-	startTime        time.Duration
+	startTime time.Duration
+	// timeout is that of the whole operation, or 0 for a locate or routing request.
+	timeout          time.Duration
 	delayed, isLarge bool
 	// hasPermit is true while the call counts against the connection's window.
 	hasPermit bool

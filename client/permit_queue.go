@@ -1,7 +1,7 @@
 package client
 
 import (
-	"container/list"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
@@ -11,84 +11,62 @@ import (
 const maxWaitingCount = 8192
 
 // permitQueue holds the operations that wait for a limit on calls in flight. The mutex of its owner guards it.
-//
-// After an outage, all operations that have waited for a primary arrive at once, with little time left. Neither their number
-// nor their failure shows a lasting overload, so they make no new operation fail.
 type permitQueue struct {
-	// Both lists have the oldest waiter first.
-	newWaiters, resumedWaiters list.List
-	policy                     retry.WaitPolicy
+	// waiters is sorted by startTime.
+	waiters []*permitWaiter
+	// resumedCount is exempt from maxWaitingCount, because all operations that have waited for a primary arrive at once.
+	resumedCount int
 }
 
 // permitRequest describes an operation that needs a permit.
 type permitRequest struct {
-	startTime time.Time
-	// remaining is the time from startTime to the operation's deadline.
-	remaining time.Duration
+	// startTime and deadline are those of the whole operation.
+	startTime, deadline time.Time
 	// isResumed is true if the operation has waited for a primary.
 	isResumed bool
 }
 
-func (o *operation) makePermitRequest(now time.Time) permitRequest {
-	return permitRequest{startTime: now, remaining: o.deadline.Sub(now), isResumed: o.hasSearched}
+func (o *operation) makePermitRequest() permitRequest {
+	return permitRequest{startTime: o.startTime, deadline: o.deadline, isResumed: o.hasSearched}
+}
+
+func (r permitRequest) startWaitTimer() *time.Timer {
+	return time.NewTimer(retry.GetMaxWait(time.Until(r.deadline)))
 }
 
 type permitWaiter struct {
 	permitRequest
-	element *list.Element
 	// granted is closed when the waiter has a permit.
 	granted chan struct{}
 }
 
-func (q *permitQueue) countWaiters() int { return q.newWaiters.Len() + q.resumedWaiters.Len() }
+func (q *permitQueue) isEmpty() bool { return len(q.waiters) == 0 }
 
-func (q *permitQueue) isEmpty() bool { return q.countWaiters() == 0 }
+func (q *permitQueue) isFull() bool { return len(q.waiters)-q.resumedCount >= maxWaitingCount }
 
-func (q *permitQueue) getList(waiter *permitWaiter) *list.List {
-	if waiter.isResumed {
-		return &q.resumedWaiters
-	}
-	return &q.newWaiters
-}
-
-// getNextWaiter returns the oldest waiter, or a new one that has used half of its wait. q must not be empty.
-func (q *permitQueue) getNextWaiter() *permitWaiter {
-	if q.newWaiters.Len() == 0 {
-		return q.resumedWaiters.Front().Value.(*permitWaiter)
-	}
-	next := q.newWaiters.Front().Value.(*permitWaiter)
-	if front := q.resumedWaiters.Front(); front != nil && time.Since(next.startTime) < retry.GetMaxWait(next.remaining)/2 {
-		if resumed := front.Value.(*permitWaiter); resumed.startTime.Before(next.startTime) {
-			return resumed
-		}
-	}
-	return next
-}
-
-func (q *permitQueue) describeWaiters() retry.WaitingCalls {
-	if q.isEmpty() {
-		return retry.WaitingCalls{}
-	}
-	next := q.getNextWaiter()
-	return retry.WaitingCalls{Count: q.countWaiters(), OldestAge: time.Since(next.startTime), OldestTimeout: next.remaining}
-}
-
-// rejectOperation reports whether the operation of request fails at once.
-func (q *permitQueue) rejectOperation(request permitRequest) bool {
-	return q.newWaiters.Len() >= maxWaitingCount ||
-		!q.isEmpty() && q.policy.RejectCall(request.startTime.Sub(clockOrigin), q.describeWaiters().OldestAge, request.remaining)
+// findIndex returns the index of the first waiter that did not start before startTime.
+func (q *permitQueue) findIndex(startTime time.Time) int {
+	index, _ := slices.BinarySearchFunc(q.waiters, startTime, func(w *permitWaiter, t time.Time) int { return w.startTime.Compare(t) })
+	return index
 }
 
 func (q *permitQueue) addWaiter(request permitRequest) *permitWaiter {
 	waiter := &permitWaiter{permitRequest: request, granted: make(chan struct{})}
-	waiter.element = q.getList(waiter).PushBack(waiter)
+	q.waiters = slices.Insert(q.waiters, q.findIndex(request.startTime.Add(time.Nanosecond)), waiter)
+	if request.isResumed {
+		q.resumedCount++
+	}
 	return waiter
 }
 
+// grantNext needs a waiter.
 func (q *permitQueue) grantNext() {
-	next := q.getNextWaiter()
-	q.getList(next).Remove(next.element)
-	close(next.granted)
+	index := 0
+	if oldest := q.waiters[0]; retry.ShouldServeNewest(time.Since(oldest.startTime), oldest.deadline.Sub(oldest.startTime)) {
+		index = len(q.waiters) - 1
+	}
+	close(q.waiters[index].granted)
+	q.deleteWaiter(index)
 }
 
 // removeWaiter ends a wait, and reports whether the waiter has a permit.
@@ -97,10 +75,22 @@ func (q *permitQueue) removeWaiter(waiter *permitWaiter) (isGranted bool) {
 	case <-waiter.granted:
 		return true
 	default:
-		q.getList(waiter).Remove(waiter.element)
-		if !waiter.isResumed && time.Since(waiter.startTime) >= retry.GetMaxWait(waiter.remaining) {
-			q.policy.RecordFailure(time.Since(clockOrigin), waiter.remaining)
-		}
+		firstIndex := q.findIndex(waiter.startTime)
+		q.deleteWaiter(firstIndex + slices.Index(q.waiters[firstIndex:], waiter))
 		return false
 	}
+}
+
+// deleteWaiter moves the shorter side, because nearly all waiters leave near an end.
+func (q *permitQueue) deleteWaiter(index int) {
+	if q.waiters[index].isResumed {
+		q.resumedCount--
+	}
+	if index >= len(q.waiters)/2 {
+		q.waiters = slices.Delete(q.waiters, index, index+1)
+		return
+	}
+	copy(q.waiters[1:], q.waiters[:index])
+	q.waiters[0] = nil
+	q.waiters = q.waiters[1:]
 }

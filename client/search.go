@@ -120,6 +120,10 @@ func (c *cluster) askReplicas(ctx context.Context, active *search, isPolling boo
 			finished.Notify()
 			break
 		}
+		if !replica.connection.Load().admitLocate() {
+			finished.Notify()
+			continue
+		}
 		c.budget.Withdraw(retry.AccountLocates)
 		active.asked[replica] = c.startGoroutineLocked(func() {
 			defer finished.Notify()

@@ -10,7 +10,7 @@ import (
 )
 
 // Field numbers of wire.Response.
-const codeField, nodeDurationField, backlogField, quorumDelayField protowire.Number = 2, 14, 16, 17
+const nodeDurationField, backlogField, lossField protowire.Number = 14, 16, 18
 
 var errWindowFull = errors.New("the network to the node is congested")
 
@@ -32,7 +32,7 @@ type callWindow struct {
 }
 
 func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
-	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.permitCount, retry.WaitingCalls{}) {
+	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.permitCount) {
 		return false
 	}
 	w.permitCount++
@@ -40,7 +40,7 @@ func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
 }
 
 func (w *callWindow) grantPermits() {
-	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount, w.queue.describeWaiters()) {
+	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount) {
 		w.permitCount++
 		w.queue.grantNext()
 	}
@@ -58,21 +58,16 @@ func (w *callWindow) setSilent(isSilent bool) {
 // recordResponse runs before the permit of call is released.
 func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payload []byte) {
 	w.deliveredTime = max(w.deliveredTime, call.startTime)
-	if !w.control.NeedsSample(now, call.startTime) {
+	if call.timeout <= 0 || !w.control.NeedsSample(now, call.startTime) {
 		return
 	}
 	reported := readDelays(payload)
-	if reported.nodeDuration == 0 {
-		w.control.AddUnmeasuredSample(now, call.startTime)
-		return
-	}
 	sample := retry.RoundSample{
-		StartTime: call.startTime, NetworkDelay: max(now-call.startTime-reported.nodeDuration, 0),
-		QuorumDelay: reported.quorumDelay, Backlog: reported.backlog, InFlightCount: w.permitCount,
-		IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
+		StartTime: call.startTime, Timeout: call.timeout, Backlog: reported.backlog, LossPercent: reported.lossPercent,
+		InFlightCount: w.permitCount, IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
 	}
-	if call.hasPermit && !reported.isError {
-		sample.NodeDuration = reported.nodeDuration
+	if reported.nodeDuration != 0 { // Release 0.4.0 does not state it.
+		sample.NetworkDelay = max(now-call.startTime-reported.nodeDuration, 0)
 	}
 	w.control.AddSample(now, sample)
 }
@@ -83,8 +78,8 @@ func (w *callWindow) recordPingResponse() {
 
 // reportedDelays holds fields of a wire.Response.
 type reportedDelays struct {
-	nodeDuration, backlog, quorumDelay time.Duration
-	isError                            bool
+	nodeDuration, backlog time.Duration
+	lossPercent           int
 }
 
 // readDelays decodes nothing else, because it runs on the reading goroutine.
@@ -96,31 +91,39 @@ func readDelays(payload []byte) (reported reportedDelays) {
 		}
 		value, _ := protowire.ConsumeVarint(payload[protowire.SizeTag(field):])
 		switch field {
-		case codeField:
-			reported.isError = value != 0
 		case nodeDurationField:
 			reported.nodeDuration = time.Duration(value) * time.Microsecond
 		case backlogField:
 			reported.backlog = time.Duration(value) * time.Millisecond
-		case quorumDelayField:
-			reported.quorumDelay = time.Duration(value) * time.Millisecond
+		case lossField:
+			reported.lossPercent = int(uint32(value))
 		default:
 		}
 		payload = payload[length:]
 	}
 }
 
-// joinWindowQueue returns nil if mayReject is set and the wait would be too long.
+// joinWindowQueue returns nil if mayReject is set and the queue is full.
 func (c *connection) joinWindowQueue(request permitRequest, mayReject bool) *permitWaiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if mayReject && !c.window.isSilent && c.window.queue.rejectOperation(request) {
+	if mayReject && !c.window.isSilent && c.window.queue.isFull() {
 		return nil
 	}
 	waiter := c.window.queue.addWaiter(request)
 	c.window.grantPermits()
 	c.startMonitoringLocked()
 	return waiter
+}
+
+// admitLocate is retry.Window.AdmitLocate. c may be nil.
+func (c *connection) admitLocate() bool {
+	if c == nil {
+		return true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.window.control.AdmitLocate(time.Since(clockOrigin))
 }
 
 // getSilence returns whether the node is silent, and a channel that is closed once it is.
@@ -142,14 +145,14 @@ func (c *connection) leaveWindowQueue(waiter *permitWaiter) {
 
 // waitForWindow reports whether the operation has a permit of the connection's window, which it must pass to startCall.
 // Without one it either fails with isRejected, or selects its target again.
-func (o *operation) waitForWindow(target *peer, connected *connection, now time.Time) (hasPermit, isRejected bool) {
+func (o *operation) waitForWindow(target *peer, connected *connection) (hasPermit, isRejected bool) {
 	// An operation that may have been applied gains nothing from an early failure.
-	mayReject, request := !o.retry.IsUncertain(), o.makePermitRequest(now)
+	mayReject, request := !o.retry.IsUncertain(), o.makePermitRequest()
 	waiter := connected.joinWindowQueue(request, mayReject)
 	if waiter == nil {
 		return false, true
 	}
-	timer := time.NewTimer(retry.GetMaxWait(request.remaining))
+	timer := request.startWaitTimer()
 	defer timer.Stop()
 	_, silent := connected.getSilence()
 	var changed <-chan struct{}

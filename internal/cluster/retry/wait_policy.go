@@ -2,34 +2,16 @@ package retry
 
 import "time"
 
-const (
-	// waitDivisor leaves a call that has waited half of its time.
-	waitDivisor = 2
-	// rejectionDivisor bounds the backlog of a lasting overload, and so the time of the recovery.
-	rejectionDivisor = 8
-)
+// These rules apply to the calls that wait in the client for a limit on calls in flight. None predicts that a call will
+// fail, so a stall or a burst fails no call that can still meet its deadline. journal/overload-signals.md has the measurements.
 
-// WaitPolicy decides how long calls wait in the client for a limit on calls in flight. A short stall of a node fails no
-// call: each waits for up to GetMaxWait. A call that has waited so long in vain proves a lasting overload, and later ones then
-// fail at once behind a long queue. journal/rehearsal-with-balancing.md has the measurements. It is not goroutine-safe.
-type WaitPolicy struct {
-	// overloadedUntil is one timeout after the latest failure.
-	overloadedUntil time.Duration
-}
+// GetMaxWait returns the longest wait of a call with the remaining time to its deadline. A call that was sent later would
+// probably end with an unknown outcome.
+func GetMaxWait(remaining time.Duration) time.Duration { return remaining - remaining/8 }
 
-// GetMaxWait returns the longest wait of a call with the remaining time to its deadline.
-func GetMaxWait(remaining time.Duration) time.Duration { return remaining / waitDivisor }
-
-// RecordFailure follows the end of GetMaxWait(remaining) without a permit.
-func (p *WaitPolicy) RecordFailure(now, remaining time.Duration) {
-	p.overloadedUntil = max(p.overloadedUntil, now+remaining)
-}
-
-// RejectCall reports whether a call with the remaining time fails at once behind one that has waited for oldestAge.
-func (p *WaitPolicy) RejectCall(now, oldestAge, remaining time.Duration) bool {
-	if now >= p.overloadedUntil || oldestAge <= remaining/rejectionDivisor {
-		return false
-	}
-	p.RecordFailure(now, remaining)
-	return true
+// ShouldServeNewest reports whether the newest waiting call is next, given the age and the timeout of the oldest.
+// Otherwise the oldest is, which meets the most deadlines behind a short backlog. Behind a long one, that order would
+// delay every call to its deadline, also after the overload has ended.
+func ShouldServeNewest(oldestAge, oldestTimeout time.Duration) bool {
+	return oldestAge > oldestTimeout/2
 }

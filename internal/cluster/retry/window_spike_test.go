@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 )
 
 // pathModel is one client with an open loop, on paths without a bottleneck: no delay depends on the load. Time advances
@@ -21,13 +19,11 @@ type pathModel struct {
 	random          *rand.Rand
 	now, backlogEnd time.Duration
 	delay           time.Duration
-	// smoothedDelay is TCP's estimate, which only traffic updates. Its minimum is 0, from a time when the path was shorter.
-	smoothedDelay time.Duration
-	client        modelClient
-	responses     map[time.Duration][]modelCall
+	client          modelClient
+	responses       map[time.Duration][]modelCall
 }
 
-const usualPathDelay, delayedAckDuration = 30 * time.Millisecond, 40 * time.Millisecond
+const usualPathDelay = 30 * time.Millisecond
 
 type pathResult struct {
 	failureCount int
@@ -54,23 +50,23 @@ func (m *pathModel) runPhase(delay, jitter, duration time.Duration) (result path
 	for startTime := m.now; m.now < startTime+duration; m.now += time.Millisecond {
 		for _, call := range m.responses[m.now] {
 			m.receiveResponse(call)
+			if m.now-call.arrivalTime > modelTimeout {
+				result.failureCount++
+			}
 		}
 		delete(m.responses, m.now)
 		for arrivalCount += 2 * m.random.Float64() * m.callRate / 1000; arrivalCount >= 1; arrivalCount-- {
 			c.waiting = append(c.waiting, m.now)
 		}
-		for ; len(c.waiting) > 0; c.waiting = c.waiting[1:] {
-			if c.rejectOldest(m.now) {
-				result.failureCount++
-				continue
-			}
-			if !c.hasRoom(m.now) {
+		result.failureCount += len(c.expireCalls(m.now))
+		for len(c.waiting) > 0 {
+			if !c.window.HasRoom(m.now, c.inFlightCount) {
 				result.lastWaitTime = m.now - startTime
 				break
 			}
-			c.inFlightCount++
+			arrivalTime := c.startCall(m.now)
 			endTime := (m.now + delay + time.Duration(m.random.Int64N(int64(jitter)+1))).Truncate(time.Millisecond)
-			m.responses[endTime] = append(m.responses[endTime], modelCall{startTime: m.now})
+			m.responses[endTime] = append(m.responses[endTime], modelCall{arrivalTime: arrivalTime, startTime: m.now})
 		}
 	}
 	return result
@@ -78,14 +74,9 @@ func (m *pathModel) runPhase(delay, jitter, duration time.Duration) (result path
 
 func (m *pathModel) receiveResponse(call modelCall) {
 	c, delay := &m.client, m.now-call.startTime
-	sample := RoundSample{StartTime: call.startTime, NetworkDelay: delay, NodeDuration: time.Millisecond, InFlightCount: c.inFlightCount}
+	sample := RoundSample{StartTime: call.startTime, NetworkDelay: delay, Timeout: modelTimeout, InFlightCount: c.inFlightCount}
 	if m.isQuorumPath {
-		acknowledgementDelay := delay
-		if c.inFlightCount == 1 {
-			acknowledgementDelay += delayedAckDuration
-		}
-		m.smoothedDelay += (acknowledgementDelay - m.smoothedDelay) / 8
-		sample.NetworkDelay, sample.NodeDuration, sample.QuorumDelay = 0, delay, m.smoothedDelay
+		sample.NetworkDelay = 0
 		if m.backlogRoundCount > 0 && m.now < m.backlogEnd {
 			sample.Backlog = delay / 2
 		}
@@ -127,7 +118,6 @@ func TestDelaySpikeFailsNoCall(t *testing.T) {
 	}
 }
 
-// A backlog of several rounds confirms a queue, so calls can fail during the change.
 func TestLimitRecoversAfterSpikeWithBacklog(t *testing.T) {
 	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
 		for _, duration := range []time.Duration{time.Second, 3 * time.Second} {
@@ -153,19 +143,18 @@ func TestLimitRecoversOnMuchLongerPath(t *testing.T) {
 		for _, callRate := range []float64{10, 5000} {
 			m := newPathModel(callRate, true, test.backlogRoundCount)
 			m.runPhase(test.delay, test.jitter, 20*time.Second)
-			if later := m.runPhase(test.delay, test.jitter, basePeriod); later.failureCount != 0 {
+			if later := m.runPhase(test.delay, test.jitter, 30*time.Second); later.failureCount != 0 {
 				t.Errorf("%+v, %v calls a second: %+v", test, callRate, later)
 			}
 		}
 	}
 }
 
-// The delay is below minStandingDelay, so it looks like the queue of many clients.
 func TestLimitRecoversOnPathThatResemblesQueue(t *testing.T) {
 	const delay, jitter = 90 * time.Millisecond, 20 * time.Millisecond
 	m := newPathModel(100, true, 10)
 	m.runPhase(delay, jitter, 25*time.Second)
-	if later := m.runPhase(delay, jitter, 3*basePeriod); later.failureCount != 0 {
+	if later := m.runPhase(delay, jitter, 90*time.Second); later.failureCount != 0 {
 		t.Errorf("%+v", later)
 	}
 }
@@ -185,25 +174,24 @@ func TestLongerPathWithBacklogFailsNoCall(t *testing.T) {
 		"backlog and jitter": {130 * time.Millisecond, 60 * time.Millisecond, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var violation error
 			m := newPathModel(100, true, test.backlogRoundCount)
 			if result := m.runPhase(test.delay, test.jitter, time.Minute); result.failureCount != 0 {
-				violation = fmt.Errorf("%d of 6000 calls failed", result.failureCount)
+				t.Errorf("%d of 6000 calls failed", result.failureCount)
 			}
-			knownbug.ExpectFailure(t, violation)
 		})
 	}
 }
 
-// A host that pauses its node leaves a backlog that fewer calls do not shorten (journal/paused-hosts.md).
+// The primary reports no backlog for a pause (backlog.TestPausesOfLinkLeaveNoLiveBacklog), so the client only sees its delay.
 func TestPausesOfPrimaryFailNoCall(t *testing.T) {
-	const callRate, lastingBacklogRoundCount = 6, 1_000_000
-	m := newPathModel(callRate, true, lastingBacklogRoundCount)
-	var violation error
-	if result := m.runPhase(usualPathDelay+time.Millisecond, 300*time.Millisecond, 10*time.Second); result.failureCount != 0 {
-		violation = fmt.Errorf("%d of %d calls failed", result.failureCount, 10*callRate)
+	for _, callRate := range []float64{6, 600} {
+		for _, isQuorumPath := range []bool{false, true} {
+			m := newPathModel(callRate, isQuorumPath, 0)
+			if result := m.runPhase(usualPathDelay, 900*time.Millisecond, 10*time.Second); result != (pathResult{}) {
+				t.Errorf("%v calls a second, isQuorumPath %t: %+v, expected no failure and no wait", callRate, isQuorumPath, result)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 // After an outage, the resumed calls and the lagging replicas leave a backlog for some seconds.
@@ -211,9 +199,7 @@ func TestBacklogAfterOutageFailsNoCall(t *testing.T) {
 	const callRate, backlogRoundCount = 28, 10
 	m := newPathModel(callRate, true, backlogRoundCount)
 	during, after := m.runPhase(400*time.Millisecond, 0, 4*time.Second), m.runPhase(usualPathDelay, 0, 10*time.Second)
-	var violation error
 	if during.failureCount+after.failureCount != 0 {
-		violation = fmt.Errorf("during: %+v; after: %+v", during, after)
+		t.Errorf("during: %+v; after: %+v", during, after)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -3,14 +3,15 @@ package retry
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/node/backlog"
 )
 
 // linkModel is one link with an unbounded FIFO queue, as TCP makes it look, and clients with an open loop. A call that
-// finds no room in its client's Window waits there as its WaitPolicy allows. Time advances in steps of 1 ms.
+// finds no room in its client's Window waits there. Time advances in steps of 1 ms.
 type linkModel struct {
 	capacity, offeredRate float64
 	// pathDelay, and up to jitter, is the round trip without a queue.
@@ -25,8 +26,10 @@ type linkModel struct {
 	random       *rand.Rand
 	now, idleAt  time.Duration
 	arrivalCount float64
-	clients      []modelClient
-	responses    map[time.Duration][]modelCall
+	// lastFailedArrival is the latest arrival time of a call that has failed.
+	lastFailedArrival time.Duration
+	clients           []modelClient
+	responses         map[time.Duration][]modelCall
 }
 
 const modelTimeout, retransmissionTimeout = 5 * time.Second, 200 * time.Millisecond
@@ -36,21 +39,27 @@ const modelBufferDelay = 200 * time.Millisecond
 
 type modelClient struct {
 	window        Window
-	policy        WaitPolicy
 	inFlightCount int
 	waiting       []time.Duration
 	lastResponse  time.Duration
 }
 
-func (c *modelClient) hasRoom(now time.Duration) bool {
-	return c.window.HasRoom(now, c.inFlightCount, WaitingCalls{Count: len(c.waiting), OldestAge: now - c.waiting[0], OldestTimeout: modelTimeout})
+// expireCalls removes the calls that have waited for GetMaxWait, and returns their arrival times.
+func (c *modelClient) expireCalls(now time.Duration) (arrivalTimes []time.Duration) {
+	count, _ := slices.BinarySearch(c.waiting, now-GetMaxWait(modelTimeout))
+	arrivalTimes, c.waiting = c.waiting[:count], c.waiting[count:]
+	return arrivalTimes
 }
 
-func (c *modelClient) rejectOldest(now time.Duration) bool {
-	if now-c.waiting[0] > GetMaxWait(modelTimeout) {
-		c.policy.RecordFailure(now, modelTimeout)
+// startCall returns the arrival time of the next waiting call.
+func (c *modelClient) startCall(now time.Duration) (arrivalTime time.Duration) {
+	c.inFlightCount++
+	if arrivalTime = c.waiting[0]; ShouldServeNewest(now-arrivalTime, modelTimeout) {
+		arrivalTime, c.waiting = c.waiting[len(c.waiting)-1], c.waiting[:len(c.waiting)-1]
+	} else {
+		c.waiting = c.waiting[1:]
 	}
-	return c.policy.RejectCall(now, now-c.waiting[0], modelTimeout)
+	return arrivalTime
 }
 
 type modelCall struct {
@@ -84,13 +93,14 @@ func (m *linkModel) runPhase(load float64, duration time.Duration) (result model
 			if c.window.NeedsSample(m.now, call.startTime) {
 				c.window.AddSample(m.now, RoundSample{
 					StartTime: call.startTime, NetworkDelay: call.endTime - call.startTime, InFlightCount: c.inFlightCount,
-					QuorumDelay: min(call.queueDelay, modelBufferDelay), Backlog: max(call.queueDelay-modelBufferDelay, 0),
+					Timeout: modelTimeout, Backlog: max(call.queueDelay-modelBufferDelay, 0),
 				})
 			}
 			if c.inFlightCount--; m.now-call.arrivalTime <= modelTimeout {
 				result.goodput += 1 / duration.Seconds()
 			} else {
 				result.failureRate += 1 / duration.Seconds()
+				m.lastFailedArrival = max(m.lastFailedArrival, call.arrivalTime)
 			}
 		}
 		delete(m.responses, m.now)
@@ -106,23 +116,27 @@ func (m *linkModel) runPhase(load float64, duration time.Duration) (result model
 	return result
 }
 
+// measureRecovery offers half of the capacity, and returns for how long the calls that start from now on fail.
+func (m *linkModel) measureRecovery() time.Duration {
+	startTime := m.now
+	m.runPhase(0.5, 3*modelTimeout)
+	return max(m.lastFailedArrival-startTime, 0)
+}
+
 func (m *linkModel) sendCalls(c *modelClient) (failureCount int) {
-	for ; len(c.waiting) > 0; c.waiting = c.waiting[1:] {
-		if c.rejectOldest(m.now) {
-			failureCount++
-			continue
-		}
-		if !m.isUnlimited && !c.hasRoom(m.now) {
-			break
-		}
-		c.inFlightCount++
+	for _, arrivalTime := range c.expireCalls(m.now) {
+		failureCount++
+		m.lastFailedArrival = max(m.lastFailedArrival, arrivalTime)
+	}
+	for len(c.waiting) > 0 && (m.isUnlimited || c.window.HasRoom(m.now, c.inFlightCount)) {
+		arrivalTime := c.startCall(m.now)
 		if m.dropDelay != 0 && m.idleAt-m.now > m.dropDelay {
 			c.lastResponse = max(c.lastResponse, m.now+retransmissionTimeout)
 		}
 		m.idleAt = max(m.idleAt, m.now) + time.Duration(float64(time.Second)/m.capacity)
 		c.lastResponse = max(c.lastResponse, m.idleAt+m.pathDelay+time.Duration(m.random.Int64N(int64(m.jitter)+1)))
 		step := c.lastResponse.Truncate(time.Millisecond) + time.Millisecond
-		call := modelCall{c, c.waiting[0], c.lastResponse, m.now, m.idleAt - m.now}
+		call := modelCall{c, arrivalTime, c.lastResponse, m.now, m.idleAt - m.now}
 		if m.isClientLink {
 			call.queueDelay = 0
 		}
@@ -148,32 +162,25 @@ func TestOverloadOfLinkEndsWithItsCause(t *testing.T) {
 				t.Errorf("before the overload: %+v", before)
 			}
 			m.runPhase(test.load, 5*time.Second)
-			// The overload outlasts several periods of the base delay, which must not follow the queue.
-			overloaded := m.runPhase(test.load, 5*basePeriod)
-			m.runPhase(0.5, 3*time.Second)
-			after := m.runPhase(0.5, 5*time.Second)
-			t.Logf("during: %+v; after: %+v", overloaded, after)
-			if overloaded.goodput < 0.9*test.capacity || overloaded.maxQueueDelay > 250*time.Millisecond || after.failureRate != 0 {
-				t.Error("expected 90% of the capacity with a queue below 250 ms, and no failure 3 s later")
+			overloaded := m.runPhase(test.load, 150*time.Second)
+			recovery := m.measureRecovery()
+			t.Logf("during: %+v; recovery: %v", overloaded, recovery)
+			if overloaded.goodput < 0.9*test.capacity || overloaded.maxQueueDelay > modelBufferDelay+backlog.ShedDelay || recovery > 3*time.Second {
+				t.Error("expected 90% of the capacity with a backlog that the primary does not shed, and no failure 3 s later")
 			}
 		})
 	}
 }
 
 func TestOverloadOfLinkWithShortQueueKeepsGoodput(t *testing.T) {
-	checkGoodput := func(dropDelay time.Duration) error {
+	for _, dropDelay := range []time.Duration{0, 5 * time.Millisecond} {
 		m := newLinkModel(192, 20_000)
 		m.dropDelay = dropDelay
 		m.runPhase(0.5, 5*time.Second)
 		if result := m.runPhase(3, 30*time.Second); result.goodput < 0.8*m.capacity {
-			return fmt.Errorf("with a dropDelay of %v: %+v, expected 80%% of the capacity", dropDelay, result)
+			t.Errorf("with a dropDelay of %v: %+v, expected 80%% of the capacity", dropDelay, result)
 		}
-		return nil
 	}
-	if err := checkGoodput(0); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.ExpectFailure(t, checkGoodput(5*time.Millisecond))
 }
 
 func TestShortOverloadFailsNoCall(t *testing.T) {
@@ -190,11 +197,10 @@ func TestOverloadOfClientLinkEndsWithItsCause(t *testing.T) {
 		m.isClientLink = true
 		m.runPhase(0.5, 5*time.Second)
 		onset := m.runPhase(3, 10*time.Second)
-		overloaded := m.runPhase(3, 5*basePeriod)
-		m.runPhase(0.5, 3*time.Second)
-		after := m.runPhase(0.5, 5*time.Second)
-		t.Logf("onset: %+v; during: %+v; after: %+v", onset, overloaded, after)
-		if min(onset.goodput, overloaded.goodput) < 0.9*m.capacity || after.failureRate != 0 {
+		overloaded := m.runPhase(3, 150*time.Second)
+		recovery := m.measureRecovery()
+		t.Logf("onset: %+v; during: %+v; recovery: %v", onset, overloaded, recovery)
+		if min(onset.goodput, overloaded.goodput) < 0.9*m.capacity || recovery > 3*time.Second {
 			t.Errorf("%d clients: expected 90%% of the capacity, and no failure 3 s later", clientCount)
 		}
 	}
@@ -217,10 +223,9 @@ func TestLongerPathIsNoQueue(t *testing.T) {
 		m := newLinkModel(4, 100_000)
 		m.runPhase(0.01, 5*time.Second)
 		m.pathDelay, m.jitter = test.pathDelay, test.jitter
-		if after := m.runPhase(0.01, 3*basePeriod); after.failureRate != 0 {
+		if after := m.runPhase(0.01, 90*time.Second); after.failureRate != 0 {
 			t.Errorf("%+v: %+v", test, after)
 		}
-		// The window yields before a call fails, so a limit that stays low only shows as a delay.
 		for _, c := range m.clients {
 			if c.window.limit <= float64(c.inFlightCount) {
 				t.Errorf("%+v: the limit is %v with %d calls in flight and %d waiting", test, c.window.limit, c.inFlightCount, len(c.waiting))
@@ -228,13 +233,12 @@ func TestLongerPathIsNoQueue(t *testing.T) {
 		}
 	}
 }
-
 func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
 	w := MakeWindow()
 	for _, delay := range []time.Duration{time.Millisecond, time.Second} {
-		w.AddSample(time.Second, RoundSample{StartTime: time.Second, NetworkDelay: delay, InFlightCount: 1})
+		w.AddSample(time.Second, RoundSample{StartTime: time.Second, Timeout: modelTimeout, NetworkDelay: delay, InFlightCount: 1})
 	}
-	if !w.HasRoom(time.Second, 1, WaitingCalls{}) || w.IsCongested(time.Second) {
+	if !w.HasRoom(time.Second, 1) || w.IsCongested(time.Second) {
 		t.Errorf("the limit is %v", w.limit)
 	}
 }
@@ -242,94 +246,63 @@ func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
 func TestLackOfProcessorTimeNeverPausesConnection(t *testing.T) {
 	w, random := MakeWindow(), rand.New(rand.NewPCG(1, 1))
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
-		delay := time.Duration(random.Int64N(int64(time.Second)))
-		w.AddSample(now, RoundSample{StartTime: now, NetworkDelay: delay, QuorumDelay: 40 * time.Millisecond, InFlightCount: 1})
-		if !w.HasRoom(now, minUnconfirmedLimit-1, WaitingCalls{}) || w.IsCongested(now) {
+		delay := time.Duration(random.Int64N(int64(3 * time.Second)))
+		w.AddSample(now, RoundSample{StartTime: now, Timeout: modelTimeout, NetworkDelay: delay, InFlightCount: 1})
+		if !w.HasRoom(now, minUnreportedLimit-1) {
 			t.Fatalf("the limit is %v at %v", w.limit, now)
 		}
 	}
 }
 
-// Each round trip waits 20 to 280 ms for a processor, however many calls are in flight.
+// Each round trip waits for a processor, however many calls are in flight.
 func TestLackOfProcessorTimeFailsNoCall(t *testing.T) {
 	for _, rate := range []float64{20, 200, 2000} {
-		m := newLinkModel(1, 100_000)
-		m.runPhase(rate/m.capacity, 5*time.Second)
-		// The jitter exceeds what the Window adopts as a longer path.
-		m.pathDelay, m.jitter = 20*time.Millisecond, 260*time.Millisecond
-		if result := m.runPhase(rate/m.capacity, 3*basePeriod); result.failureRate != 0 {
-			t.Errorf("at %v calls a second: %+v", rate, result)
+		for _, jitter := range []time.Duration{260 * time.Millisecond, 900 * time.Millisecond} {
+			m := newLinkModel(1, 100_000)
+			m.runPhase(rate/m.capacity, 5*time.Second)
+			m.pathDelay, m.jitter = 20*time.Millisecond, jitter
+			if result := m.runPhase(rate/m.capacity, 90*time.Second); result.failureRate != 0 {
+				t.Errorf("at %v calls a second, with a jitter of %v: %+v", rate, jitter, result)
+			}
 		}
 	}
 }
 
-// The delays are those of real nodes, 30 ms above TCP's minimum, around one second with a round trip of 300 ms.
-func TestDelaySpikeBetweenNodesEndsWithItsCause(t *testing.T) {
-	w, now := MakeWindow(), time.Duration(0)
-	for _, delayMs := range []int{0, 30, 212, 301, 300, 218, 116, 89, 82, 63, 44, 38, 33, 31, 30, 30, 30, 30} {
-		delay := time.Duration(delayMs) * time.Millisecond
-		now += max(delay, 30*time.Millisecond)
-		w.AddSample(now, RoundSample{StartTime: now, QuorumDelay: delay, InFlightCount: 16})
-		if w.limit < 1 {
-			t.Fatalf("the limit is %v at %v, expected no pause", w.limit, now)
-		}
+// addRounds repeats sample from startTime on, and returns the end of the last round.
+func addRounds(w *Window, startTime time.Duration, roundCount int, sample RoundSample) time.Duration {
+	sample.Timeout, sample.InFlightCount = modelTimeout, 16
+	for range roundCount {
+		sample.StartTime = startTime
+		startTime += 100 * time.Millisecond
+		w.AddSample(startTime, sample)
 	}
-	if w.limit < 16 {
-		t.Errorf("the limit is %v after the spike, expected at least 16", w.limit)
+	return startTime
+}
+
+func TestReportOfPrimaryPausesConnection(t *testing.T) {
+	for _, report := range []RoundSample{{Backlog: 100 * time.Millisecond}, {LossPercent: 50}} {
+		w := MakeWindow()
+		if addRounds(&w, 0, 20, report); w.limit != minWindowLimit {
+			t.Errorf("after %+v the limit is %v, expected %v", report, w.limit, minWindowLimit)
+		}
 	}
 }
 
-func TestLongerPathBetweenNodesEndsPauses(t *testing.T) {
+func TestOnlyCongestedConnectionLimitsLocates(t *testing.T) {
 	w := MakeWindow()
-	for round := range 1000 {
-		now := time.Duration(round) * 200 * time.Millisecond
-		sample := RoundSample{StartTime: now, QuorumDelay: 200 * time.Millisecond, InFlightCount: 16}
-		// As on real nodes, some responses have no measurement, and some a backlog.
-		if round%4 == 0 {
-			sample.QuorumDelay = 0
-		} else if round%50 == 49 {
-			sample.Backlog = 40 * time.Millisecond
-		}
-		if w.AddSample(now, sample); now > 6*time.Second && w.limit < minUnconfirmedLimit {
-			t.Fatalf("the limit is %v at %v, expected at least %d", w.limit, now, minUnconfirmedLimit)
-		}
+	now := addRounds(&w, 0, 20, RoundSample{LossPercent: 50})
+	if !w.AdmitLocate(now) || w.AdmitLocate(now) || !w.AdmitLocate(now+congestedLocateInterval) {
+		t.Errorf("expected one locate request in %v", congestedLocateInterval)
+	}
+	if now += time.Minute; !w.AdmitLocate(now) || !w.AdmitLocate(now) {
+		t.Error("expected no limit a minute after the last report")
 	}
 }
 
-// checkSlightlyLongerPath returns an error if w still pauses 30 s after the path between nodes has grown by 110 ms.
-func checkSlightlyLongerPath(w Window) error {
-	for round := range 600 {
-		now := time.Duration(round) * 100 * time.Millisecond
-		sample := RoundSample{StartTime: now, QuorumDelay: 110 * time.Millisecond, InFlightCount: 16}
-		if round%4 == 0 {
-			sample.QuorumDelay = 0
-		}
-		if w.AddSample(now, sample); now > 30*time.Second && w.limit < 1 {
-			return fmt.Errorf("the limit is %v at %v, expected no pause", w.limit, now)
-		}
-	}
-	return nil
-}
-
-func TestSlightlyLongerPathBetweenNodesEndsPauses(t *testing.T) {
-	if err := checkSlightlyLongerPath(MakeWindow()); err != nil {
-		t.Error(err)
-	}
-}
-
-// journal/bugs/delay-spike-throttles-calls.md has the cause.
 func TestSlightlyLongerPathAfterBacklogEndsPauses(t *testing.T) {
 	w := MakeWindow()
-	w.AddSample(0, RoundSample{Backlog: minConfirmingBacklog, InFlightCount: 16})
-	knownbug.ExpectFailure(t, checkSlightlyLongerPath(w))
-}
-
-func TestBacklogOfPrimaryIsNeverTakenForPath(t *testing.T) {
-	w := MakeWindow()
-	for now := time.Duration(0); now < time.Minute; now += time.Second {
-		w.AddSample(now, RoundSample{StartTime: now, NetworkDelay: time.Millisecond, Backlog: 100 * time.Millisecond, InFlightCount: 1})
-	}
-	if w.limit != minWindowLimit {
-		t.Errorf("the limit is %v, expected %v", w.limit, minWindowLimit)
+	now := addRounds(&w, 0, 20, RoundSample{Backlog: 200 * time.Millisecond})
+	if addRounds(&w, now, 20, RoundSample{NetworkDelay: 110 * time.Millisecond}); w.limit < 16 {
+		t.Errorf("the limit is %v after 2 s without a backlog, expected at least 16", w.limit)
 	}
 }

@@ -3,7 +3,7 @@ package backlog
 import "time"
 
 const (
-	// A link is congested from minCongestedDelay in the network, or a backlog above ShedDelay. A cut link shows neither.
+	// A link is congested from minCongestedDelay in the network, a backlog above ShedDelay, or losses. A cut link shows none.
 	minCongestedDelay = 50 * time.Millisecond
 	// episodeGap without congestion ends an episode. It spans a retransmission timeout.
 	episodeGap = time.Second
@@ -16,7 +16,7 @@ type episode struct{ startTime, endTime time.Duration }
 
 // addSample reports whether an episode has begun less than maxTransientDuration ago, and continues.
 func (e *episode) addSample(now time.Duration, median Delay) (isTransient bool) {
-	if median.Network >= minCongestedDelay || median.Backlog > ShedDelay {
+	if median.Network >= minCongestedDelay || median.Backlog > ShedDelay || median.LossPercent != 0 {
 		if now >= e.endTime {
 			e.startTime = now
 		}

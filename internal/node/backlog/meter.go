@@ -1,8 +1,9 @@
-// Package backlog measures how long messages wait before they leave for other nodes. That queue is invisible to clients
-// and to the node's request queues, and on a saturated link it grows by seconds (journal/saturated-links.md).
+// Package backlog measures the congestion of the links to other nodes. Their queues are invisible to clients and to the
+// node's request queues, and on a saturated link they grow by seconds (journal/overload-signals.md).
 package backlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,15 +19,19 @@ const (
 	maxMarkCount = 64
 	// minNetworkDelay is the lowest Delay.Network that is reported.
 	minNetworkDelay = 10 * time.Millisecond
+	// lossSampleCount is the inverse weight of one sample in Delay.LossPercent. That is reported above the weight of one.
+	lossSampleCount = 10
 )
 
 // Delay describes the queues on the way to a peer.
 type Delay struct {
 	// Backlog is the age of the oldest unsent byte, and Network is transport.OutputState.QueueDelay.
 	Backlog, Network time.Duration
-	// LiveBacklog is the part of one link's Backlog before the latest acknowledgement. The rest would delay the verdict on a
-	// silent peer, but shedding needs it, because a saturated link with a small buffer waits for retransmissions.
+	// LiveBacklog is the part of Backlog before the latest acknowledgement. A peer or a path that pauses has none. Shedding
+	// needs the rest too, because a saturated link with a small buffer waits for retransmissions.
 	LiveBacklog time.Duration
+	// LossPercent is the part of the recent samples with transport.OutputState.IsRecovering.
+	LossPercent int
 }
 
 // Delays holds the links that are in use.
@@ -35,15 +40,14 @@ type Delays map[id.Node]Delay
 // ComputeQuorumDelay returns the delay to the nearest quorum of voters, so one slow voter does not count. Without voters,
 // it returns that of the median link.
 func (d Delays) ComputeQuorumDelay(voters []*wire.Member) Delay {
-	backlogs, networks := make([]time.Duration, 0, 8), make([]time.Duration, 0, 8)
-	for _, voter := range voters {
-		delay := d[id.Node(voter.NodeId)]
-		backlogs, networks = append(backlogs, delay.Backlog), append(networks, delay.Network)
-	}
 	if len(voters) == 0 {
 		return d[medianKey]
 	}
-	return Delay{Backlog: findMedian(backlogs), Network: findMedian(networks)}
+	delays := make([]Delay, 0, 8)
+	for _, voter := range voters {
+		delays = append(delays, d[id.Node(voter.NodeId)])
+	}
+	return findMedians(delays)
 }
 
 // medianKey is no node's ID.
@@ -51,19 +55,28 @@ const medianKey id.Node = 0
 
 // addMedian reports whether any link has a delay.
 func (d Delays) addMedian() (hasDelay bool) {
-	// The node itself counts, as it does among voters.
-	backlogs, networks := []time.Duration{0}, []time.Duration{0}
+	delays := []Delay{{}} // The node itself counts, as it does among voters.
 	for _, delay := range d {
-		backlogs, networks = append(backlogs, delay.Backlog), append(networks, delay.Network)
+		delays = append(delays, delay)
 		hasDelay = hasDelay || delay != Delay{}
 	}
-	d[medianKey] = Delay{Backlog: findMedian(backlogs), Network: findMedian(networks)}
+	d[medianKey] = findMedians(delays)
 	return hasDelay
 }
 
-func findMedian(values []time.Duration) time.Duration {
-	slices.Sort(values)
-	return values[len(values)/2]
+// findMedians returns the median of each field, and reorders delays.
+func findMedians(delays []Delay) Delay {
+	return Delay{
+		Backlog:     findMedian(delays, func(d Delay) time.Duration { return d.Backlog }),
+		Network:     findMedian(delays, func(d Delay) time.Duration { return d.Network }),
+		LiveBacklog: findMedian(delays, func(d Delay) time.Duration { return d.LiveBacklog }),
+		LossPercent: findMedian(delays, func(d Delay) int { return d.LossPercent }),
+	}
+}
+
+func findMedian[Value cmp.Ordered](delays []Delay, getField func(Delay) Value) Value {
+	slices.SortFunc(delays, func(a, b Delay) int { return cmp.Compare(getField(a), getField(b)) })
+	return getField(delays[len(delays)/2])
 }
 
 // linkMeter finds the age of the oldest unsent byte of one connection. Unlike a round-trip time, that does not depend on
@@ -74,6 +87,7 @@ type linkMeter struct {
 	acknowledgedBytes uint64
 	// activeUntil is ShedDelay after the latest acknowledgement.
 	activeUntil time.Duration
+	lossPercent float64
 }
 
 type mark struct {
@@ -94,6 +108,13 @@ func (m *linkMeter) addSample(now time.Duration, state transport.OutputState) (d
 	if len(m.marks) != 0 {
 		delay.Backlog = now - m.marks[0].time
 		delay.LiveBacklog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
+	}
+	m.lossPercent -= m.lossPercent / lossSampleCount
+	if state.IsRecovering {
+		m.lossPercent += 100 / lossSampleCount
+	}
+	if percent := int(m.lossPercent); percent > 100/lossSampleCount {
+		delay.LossPercent = percent
 	}
 	if state.QueueDelay >= minNetworkDelay {
 		delay.Network = state.QueueDelay

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,6 +54,34 @@ func TestSilentPeerNeverHasBacklog(t *testing.T) {
 	}
 }
 
+// The host stops the link for 220 ms at a time, and lets it run for 20 ms.
+func TestPausesOfLinkLeaveNoLiveBacklog(t *testing.T) {
+	var meter linkMeter
+	var state transport.OutputState
+	var maxBacklog time.Duration
+	for index := range 120 {
+		if state.UnsentBytes += 1000; index%12 == 0 {
+			state.SentBytes += state.UnsentBytes
+			state.UnsentBytes, state.AcknowledgedBytes = 0, state.SentBytes
+		}
+		delay, _ := meter.addSample(time.Duration(index)*sampleInterval, state)
+		testutil.RequireValue(t, "the live backlog", delay.LiveBacklog, 0)
+		maxBacklog = max(maxBacklog, delay.Backlog)
+	}
+	testutil.RequireValue(t, "the longest backlog", maxBacklog, 200*time.Millisecond)
+}
+
+func TestOnlyRepeatedLossesAreReported(t *testing.T) {
+	for period, expectedPercent := range map[int]int{1: 99, 3: 36, 50: 0} {
+		var meter linkMeter
+		var delay Delay
+		for index := range 151 {
+			delay, _ = meter.addSample(time.Duration(index)*sampleInterval, transport.OutputState{IsRecovering: index%period == 0})
+		}
+		testutil.RequireValue(t, fmt.Sprintf("LossPercent with a loss in one of %d samples", period), delay.LossPercent, expectedPercent)
+	}
+}
+
 func TestOneSlowVoterDelaysNoQuorum(t *testing.T) {
 	slow, slower := Delay{Backlog: time.Second, Network: time.Second}, Delay{Backlog: time.Minute, Network: time.Minute}
 	delays := Delays{2: slow, 3: slower, 4: {}}
@@ -78,7 +107,7 @@ func TestOnlyBeginningOfCongestionIsTransient(t *testing.T) {
 		}
 		return transientTime
 	}
-	for _, median := range []Delay{{Network: time.Second}, {Backlog: time.Second}} {
+	for _, median := range []Delay{{Network: time.Second}, {Backlog: time.Second}, {LossPercent: 20}} {
 		testutil.RequireValue(t, "the time with the backlog of a cut link", measureTransientTime(Delay{Backlog: ShedDelay}), 0)
 		testutil.RequireValue(t, "the time with congestion", measureTransientTime(median), maxTransientDuration)
 	}

@@ -200,7 +200,7 @@ func (r *clientRequest) reportDelays(response *wire.Response) {
 	runner.node.backlog.RecordLatency(duration)
 	response.NodeDurationUs = uint32(min(max(duration.Microseconds(), 1), math.MaxUint32))
 	delay := runner.getQuorumDelay(r.request.Partition)
-	response.BacklogMs, response.QuorumDelayMs = uint32(delay.Backlog.Milliseconds()), uint32(delay.Network.Milliseconds())
+	response.BacklogMs, response.LossPercent = uint32(delay.LiveBacklog.Milliseconds()), uint32(delay.LossPercent)
 }
 
 // sendResponse runs under the lock of the request's shard.

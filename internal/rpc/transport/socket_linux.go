@@ -11,6 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// These are TCP_CA_CWR and TCP_CA_Recovery of linux/tcp.h. The first follows an ECN mark, or a drop by the host's own queue,
+// which counts as no retransmission.
+const tcpStateWindowReduced, tcpStateRecovery = 2, 3
+
 func setAcknowledgeTimeout(raw syscall.RawConn, timeout time.Duration) error {
 	return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
@@ -66,6 +70,7 @@ func readSocketOutput(descriptor uintptr) OutputState {
 		SentBytes: info.Bytes_sent - info.Bytes_retrans, AcknowledgedBytes: info.Bytes_acked, UnsentBytes: uint64(info.Notsent_bytes),
 		QueueDelay:   time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 		SegmentCount: info.Data_segs_out, LostCount: info.Total_retrans - info.Dsack_dups,
+		IsRecovering: info.Ca_state == tcpStateWindowReduced || info.Ca_state == tcpStateRecovery,
 	}
 }
 

@@ -14,32 +14,17 @@ var _ = registerMutants([]mutant{
 	{name: "pauses-delay-verdict-on-primary", testPackage: "cluster/liveness", test: "TestVerdictAfterRepeatedPausesTakesUnderOneSecond", edits: []edit{{
 		"cluster/liveness/detector.go", "if state.probe.isUrgent {", "if false {",
 	}}},
-	{name: "base-delay-follows-queue", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", "w.limit == maxWindowLimit", "true",
+	{name: "backlog-is-ignored", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
+		"cluster/retry/window.go", "float64(sample.Backlog)/float64(backlogTarget)", "0",
 	}}},
-	{name: "queue-is-taken-for-path", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", "!wasSaturated && w.limit >= min(unusedLimitFactor*used, maxWindowLimit)", "true",
+	{name: "losses-are-ignored", testPackage: "cluster/retry", test: "TestReportOfPrimaryPausesConnection", edits: []edit{{
+		"cluster/retry/window.go", "float64(sample.LossPercent)/lossTargetPercent", "0",
 	}}},
-	{name: "longer-path-stays-throttled", testPackage: "cluster/retry", test: "TestLongerPathIsNoQueue", edits: []edit{{
-		"cluster/retry/window.go", "!wasSaturated && w.limit >= min(unusedLimitFactor*used, maxWindowLimit)", "false",
+	{name: "own-delay-pauses-connection", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeNeverPausesConnection", edits: []edit{{
+		"cluster/retry/window.go", " || reportedLoad <= 1", "",
 	}}},
-	{name: "first-cut-waits-for-round", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", " || (w.streak.count == 0 || now >= w.confirmedUntil) && now-startTime > idleTarget", "",
-	}}},
-	{name: "unconfirmed-limit-never-yields", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeFailsNoCall", edits: []edit{{
-		"cluster/retry/window.go", "waiting.countRecent() > float64(maxWaitRoundCount*inFlightCount)", "false",
-	}}},
-	{name: "small-quorum-delay-counts", testPackage: "cluster/retry", test: "TestDelaySpikeBetweenNodesEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", "sample.QuorumDelay < minQuorumDelay", "false",
-	}}},
-	{name: "standing-delay-counts", testPackage: "cluster/retry", test: "TestLimitRecoversOnMuchLongerPath", edits: []edit{{
-		"cluster/retry/base_delay.go", "return now-s.startTime >= standingDuration", "return false",
-	}}},
-	{name: "quorum-delay-exceeds-wait-of-call", testPackage: "cluster/retry", test: "TestLimitRecoversAfterSpikeWithBacklog", edits: []edit{{
-		"cluster/retry/window.go", "sample.NodeDuration != 0", "false",
-	}}},
-	{name: "quorum-delay-confirms-queue", testPackage: "cluster/retry", test: "TestDelaySpikeFailsNoCall", edits: []edit{{
-		"cluster/retry/window.go", "now < w.confirmedUntil && max(", "max(",
+	{name: "oldest-call-is-always-next", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
+		"cluster/retry/wait_policy.go", "oldestAge > oldestTimeout/2", "false",
 	}}},
 	{name: "silence-counts-as-backlog", testPackage: "node/backlog", test: "TestSilentPeerNeverHasBacklog", edits: []edit{{
 		"node/backlog/meter.go", "m.activeUntil-ShedDelay-m.marks[0].time", "now-m.marks[0].time",

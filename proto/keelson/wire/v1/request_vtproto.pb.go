@@ -502,12 +502,12 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.QuorumDelayMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumDelayMs))
+	if m.LossPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossPercent))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x88
+		dAtA[i] = 0x90
 	}
 	if m.BacklogMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
@@ -1005,8 +1005,8 @@ func (m *Response) SizeVT() (n int) {
 	if m.BacklogMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
 	}
-	if m.QuorumDelayMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuorumDelayMs))
+	if m.LossPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossPercent))
 	}
 	if m.PartitionTimeLead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionTimeLead))
@@ -2525,11 +2525,11 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 17:
+		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuorumDelayMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LossPercent", wireType)
 			}
-			m.QuorumDelayMs = 0
+			m.LossPercent = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2539,7 +2539,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QuorumDelayMs |= uint32(b&0x7F) << shift
+				m.LossPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4189,11 +4189,11 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 17:
+		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuorumDelayMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LossPercent", wireType)
 			}
-			m.QuorumDelayMs = 0
+			m.LossPercent = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4203,7 +4203,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QuorumDelayMs |= uint32(b&0x7F) << shift
+				m.LossPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
