@@ -259,16 +259,20 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 	}
 	c.tick++
 	silentTicks := c.tick - c.lastReceiveTick
-	isSilent, maxTicks := silentTicks > silenceTicks, slowTicks
-	if c.window.control.IsCongested(time.Since(clockOrigin)) {
+	isSilent, maxTicks, permitTicks := silentTicks > silenceTicks, slowTicks, silenceTicks
+	now := time.Since(clockOrigin)
+	if c.window.control.IsCongested(now) {
 		// A search after each retransmission timeout would add to the congestion.
-		isSilent, maxTicks = silentTicks > unresponsiveTicks, unresponsiveTicks
+		isSilent, maxTicks, permitTicks = silentTicks > unresponsiveTicks, unresponsiveTicks, 2*unresponsiveTicks
 	}
 	for index := range c.pending.slots {
 		waiting := &c.pending.slots[index]
 		// A call that waits in the node, for a worker or a quorum, must not stop the others.
-		if waiting.hasPermit && c.tick-waiting.startTick > silenceTicks && waiting.startTime < c.window.deliveredTime {
+		if waiting.hasPermit && c.tick-waiting.startTick > permitTicks && waiting.startTime < c.window.deliveredTime {
 			c.releasePermitLocked(waiting)
+		}
+		if waiting.hasPermit && waiting.startTime >= c.window.deliveredTime {
+			c.window.control.RecordUndeliveredCall(now, waiting.startTime, waiting.timeout, c.window.permitCount)
 		}
 		if waiting.id == 0 || waiting.delayed {
 			continue
@@ -280,7 +284,7 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 	}
 	needsPing := silentTicks%pingTicks == 0
 	if needsPing && c.window.pingTime == 0 {
-		c.window.pingTime = time.Since(clockOrigin)
+		c.window.pingTime = now
 	}
 	c.window.setSilent(isSilent)
 	c.window.grantPermits()

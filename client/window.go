@@ -10,7 +10,7 @@ import (
 )
 
 // Field numbers of wire.Response.
-const nodeDurationField, backlogField, lossField protowire.Number = 14, 16, 18
+const nodeDurationField, backlogField, lossField, congestionField protowire.Number = 14, 16, 18, 19
 
 var errWindowFull = errors.New("the network to the node is congested")
 
@@ -64,7 +64,8 @@ func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payloa
 	reported := readDelays(payload)
 	sample := retry.RoundSample{
 		StartTime: call.startTime, Timeout: call.timeout, Backlog: reported.backlog, LossPercent: reported.lossPercent,
-		InFlightCount: w.permitCount, IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
+		WasCongested: reported.wasCongested, InFlightCount: w.permitCount,
+		IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
 	}
 	if reported.nodeDuration != 0 { // Release 0.4.0 does not state it.
 		sample.NetworkDelay = max(now-call.startTime-reported.nodeDuration, 0)
@@ -80,6 +81,7 @@ func (w *callWindow) recordPingResponse() {
 type reportedDelays struct {
 	nodeDuration, backlog time.Duration
 	lossPercent           int
+	wasCongested          bool
 }
 
 // readDelays decodes nothing else, because it runs on the reading goroutine.
@@ -97,6 +99,8 @@ func readDelays(payload []byte) (reported reportedDelays) {
 			reported.backlog = time.Duration(value) * time.Millisecond
 		case lossField:
 			reported.lossPercent = int(uint32(value))
+		case congestionField:
+			reported.wasCongested = value != 0
 		default:
 		}
 		payload = payload[length:]

@@ -13,12 +13,15 @@ const (
 	// The connection's own path is congested if its queues hold a call for over maxQueueDelay, or half of the timeout.
 	// A lower target would take a longer path or a pause for a queue.
 	maxQueueDelay = time.Second
+	// congestedQueueDelay replaces it while the primary reports that it was congested, and cuts the limit to at least 1.
+	// No delay renews that report.
+	congestedQueueDelay = 50 * time.Millisecond
 	// The limit stays between these bounds. Below 1, the connection pauses after each response.
 	minWindowLimit, maxWindowLimit = 1.0 / 32, 16384
 	maxWindowPause                 = 500 * time.Millisecond
 	// Only a primary's report cuts the limit below minUnreportedLimit. That of a large call does not, which may have
 	// caused it alone.
-	minUnreportedLimit = 4
+	minUnreportedLimit = 4.0
 	// reconnectLimit bounds the burst of the calls that have waited for a new connection.
 	reconnectLimit = 256
 	// A congested round multiplies the limit by minCutFactor to maxCutFactor. Below 1, it at most halves it.
@@ -59,9 +62,10 @@ type RoundSample struct {
 	StartTime, Timeout time.Duration
 	// NetworkDelay is the round-trip time minus the time in the node.
 	NetworkDelay time.Duration
-	// Backlog and LossPercent are those of the wire.Response.
-	Backlog     time.Duration
-	LossPercent int
+	// Backlog, LossPercent and WasCongested are those of the wire.Response.
+	Backlog      time.Duration
+	LossPercent  int
+	WasCongested bool
 	// InFlightCount includes the answered call.
 	InFlightCount int
 	// IsLarge is true if the request or the response has many packets.
@@ -100,22 +104,41 @@ func (w *Window) NeedsSample(now, startTime time.Duration) bool {
 	return startTime >= w.roundStart || !w.followsCut && now-startTime > backlogTarget
 }
 
+// RecordUndeliveredCall takes a call that has not been seen to reach the node. The queue must not grow until its response.
+func (w *Window) RecordUndeliveredCall(now, startTime, timeout time.Duration, inFlightCount int) {
+	if now-startTime > getQueueTarget(timeout) {
+		w.limit = min(w.limit, max(float64(inFlightCount), minUnreportedLimit))
+	}
+}
+
+func getQueueTarget(timeout time.Duration) time.Duration { return min(maxQueueDelay, timeout/2+1) }
+
+// computeLoad returns the highest ratio of a signal to its target, and the lowest limit that the signals justify.
+func (s *RoundSample) computeLoad(queueDelay time.Duration) (load, floor float64) {
+	reportedLoad := max(float64(s.Backlog)/float64(backlogTarget), float64(s.LossPercent)/lossTargetPercent)
+	target, floor := getQueueTarget(s.Timeout), minUnreportedLimit
+	if s.WasCongested {
+		target, floor = min(target, congestedQueueDelay), 1
+	}
+	if s.IsLarge {
+		floor = minUnreportedLimit
+	} else if reportedLoad > 1 {
+		floor = minWindowLimit
+	}
+	return max(reportedLoad, float64(queueDelay)/float64(target)), floor
+}
+
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
 	w.minDelay = min(w.minDelay, sample.NetworkDelay)
-	reportedLoad := max(float64(sample.Backlog)/float64(backlogTarget), float64(sample.LossPercent)/lossTargetPercent)
-	load := max(reportedLoad, float64(sample.NetworkDelay-w.minDelay)/float64(min(maxQueueDelay, sample.Timeout/2+1)))
+	load, floor := sample.computeLoad(sample.NetworkDelay - w.minDelay)
 	switch {
 	case load > 1:
-		floor := minWindowLimit
-		if sample.IsLarge || reportedLoad <= 1 {
-			floor = min(w.limit, minUnreportedLimit)
-		}
-		usedLimit := min(w.limit, float64(max(sample.InFlightCount, minUnreportedLimit)))
+		usedLimit := min(w.limit, max(float64(sample.InFlightCount), minUnreportedLimit))
 		if !w.followsCut {
 			w.threshold = usedLimit / 2
 		}
-		w.limit = max(usedLimit*min(max(1/load, minCutFactor), maxCutFactor), min(usedLimit/2, 1), floor)
+		w.limit = max(usedLimit*min(max(1/load, minCutFactor), maxCutFactor), min(usedLimit/2, 1), min(w.limit, floor))
 		w.cutTime = now
 	case sample.StartTime >= w.roundStart:
 		recovery := min(float64(now-w.cutTime)/float64(congestionMemory), 1)

@@ -17,24 +17,30 @@ const (
 	// not acknowledged for that long is cut and not saturated, so it has no backlog: a failover handles it.
 	ShedDelay    = 250 * time.Millisecond
 	maxMarkCount = 64
-	// minNetworkDelay is the lowest Delay.Network that is reported.
-	minNetworkDelay = 10 * time.Millisecond
-	// lossSampleCount is the inverse weight of one sample in Delay.LossPercent. That is reported above the weight of one.
-	lossSampleCount = 10
+	// minCongestedBacklog is more than a pause leaves in Delay.MeanBacklog, if a sample falls into the burst after it.
+	minCongestedBacklog = 10 * time.Millisecond
+	// congestionMemory spans several retransmission timeouts.
+	congestionMemory = 2 * time.Second
+	// meanSampleCount is the inverse weight of one sample in a moving average.
+	meanSampleCount = 10
 )
 
 // Delay describes the queues on the way to a peer.
 type Delay struct {
-	// Backlog is the age of the oldest unsent byte, and Network is transport.OutputState.QueueDelay.
-	Backlog, Network time.Duration
+	// Backlog is the age of the oldest unsent byte.
+	Backlog time.Duration
 	// LiveBacklog is the part of Backlog before the latest acknowledgement. A peer or a path that pauses has none. Shedding
 	// needs the rest too, because a saturated link with a small buffer waits for retransmissions.
 	LiveBacklog time.Duration
-	// LossPercent is the part of the recent samples with transport.OutputState.IsRecovering.
+	// MeanBacklog is its moving average.
+	MeanBacklog time.Duration
+	// LossPercent is the part of the recent samples with transport.OutputState.IsRecovering, or 0 after a single one.
 	LossPercent int
+	// WasCongested is true for congestionMemory after minCongestedBacklog or a LossPercent. A cut link has neither.
+	WasCongested bool
 }
 
-// Delays holds the links that are in use.
+// Delays holds the links that are in use or were congested.
 type Delays map[id.Node]Delay
 
 // ComputeQuorumDelay returns the delay to the nearest quorum of voters, so one slow voter does not count. Without voters,
@@ -48,6 +54,13 @@ func (d Delays) ComputeQuorumDelay(voters []*wire.Member) Delay {
 		delays = append(delays, d[id.Node(voter.NodeId)])
 	}
 	return findMedians(delays)
+}
+
+// HasCongestedLink reports whether the link to one of voters is congested. A stall of their primary is then no reason to
+// replace it: the reconfiguration would wait in the same queues, and add to them. If only this node's links are slow,
+// the manager lowers its weight.
+func (d Delays) HasCongestedLink(voters []*wire.Member) bool {
+	return slices.ContainsFunc(voters, func(voter *wire.Member) bool { return d[id.Node(voter.NodeId)].WasCongested })
 }
 
 // medianKey is no node's ID.
@@ -66,11 +79,18 @@ func (d Delays) addMedian() (hasDelay bool) {
 
 // findMedians returns the median of each field, and reorders delays.
 func findMedians(delays []Delay) Delay {
+	congestedCount := 0
+	for _, delay := range delays {
+		if delay.WasCongested {
+			congestedCount++
+		}
+	}
 	return Delay{
-		Backlog:     findMedian(delays, func(d Delay) time.Duration { return d.Backlog }),
-		Network:     findMedian(delays, func(d Delay) time.Duration { return d.Network }),
-		LiveBacklog: findMedian(delays, func(d Delay) time.Duration { return d.LiveBacklog }),
-		LossPercent: findMedian(delays, func(d Delay) int { return d.LossPercent }),
+		Backlog:      findMedian(delays, func(d Delay) time.Duration { return d.Backlog }),
+		MeanBacklog:  findMedian(delays, func(d Delay) time.Duration { return d.MeanBacklog }),
+		LiveBacklog:  findMedian(delays, func(d Delay) time.Duration { return d.LiveBacklog }),
+		WasCongested: 2*congestedCount >= len(delays),
+		LossPercent:  findMedian(delays, func(d Delay) int { return d.LossPercent }),
 	}
 }
 
@@ -86,8 +106,9 @@ type linkMeter struct {
 	marks             []mark
 	acknowledgedBytes uint64
 	// activeUntil is ShedDelay after the latest acknowledgement.
-	activeUntil time.Duration
-	lossPercent float64
+	activeUntil                 time.Duration
+	lossPercent                 float64
+	meanBacklog, congestedUntil time.Duration
 }
 
 type mark struct {
@@ -109,15 +130,18 @@ func (m *linkMeter) addSample(now time.Duration, state transport.OutputState) (d
 		delay.Backlog = now - m.marks[0].time
 		delay.LiveBacklog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
 	}
-	m.lossPercent -= m.lossPercent / lossSampleCount
+	m.lossPercent -= m.lossPercent / meanSampleCount
 	if state.IsRecovering {
-		m.lossPercent += 100 / lossSampleCount
+		m.lossPercent += 100 / meanSampleCount
 	}
-	if percent := int(m.lossPercent); percent > 100/lossSampleCount {
+	if percent := int(m.lossPercent); percent > 100/meanSampleCount {
 		delay.LossPercent = percent
 	}
-	if state.QueueDelay >= minNetworkDelay {
-		delay.Network = state.QueueDelay
+	m.meanBacklog += (delay.LiveBacklog - m.meanBacklog) / meanSampleCount
+	delay.MeanBacklog = m.meanBacklog.Truncate(time.Millisecond)
+	if (delay.MeanBacklog >= minCongestedBacklog || delay.LossPercent != 0) && now < m.activeUntil {
+		m.congestedUntil = now + congestionMemory
 	}
+	delay.WasCongested = now < m.congestedUntil
 	return delay, now < m.activeUntil
 }

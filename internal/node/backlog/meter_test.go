@@ -83,7 +83,7 @@ func TestOnlyRepeatedLossesAreReported(t *testing.T) {
 }
 
 func TestOneSlowVoterDelaysNoQuorum(t *testing.T) {
-	slow, slower := Delay{Backlog: time.Second, Network: time.Second}, Delay{Backlog: time.Minute, Network: time.Minute}
+	slow, slower := Delay{Backlog: time.Second}, Delay{Backlog: time.Minute}
 	delays := Delays{2: slow, 3: slower, 4: {}}
 	makeVoters := func(nodes ...uint64) (voters []*wire.Member) {
 		for _, node := range nodes {
@@ -96,19 +96,22 @@ func TestOneSlowVoterDelaysNoQuorum(t *testing.T) {
 	testutil.RequireValue(t, "the delay with two of 5", delays.ComputeQuorumDelay(makeVoters(1, 2, 3, 4, 5)), Delay{})
 }
 
-func TestOnlyBeginningOfCongestionIsTransient(t *testing.T) {
-	var congestion episode
+func TestOnlyDeliveringLinkIsCongested(t *testing.T) {
+	var meter linkMeter
 	var now time.Duration
-	measureTransientTime := func(median Delay) (transientTime time.Duration) {
+	var state transport.OutputState
+	measureCongestedTime := func(capacityBytes uint64) (congestedTime time.Duration) {
 		for end := now + time.Minute; now < end; now += sampleInterval {
-			if congestion.addSample(now, median) {
-				transientTime += sampleInterval
+			state.UnsentBytes += 1000 - capacityBytes
+			state.SentBytes += capacityBytes
+			state.AcknowledgedBytes = state.SentBytes
+			if delay, _ := meter.addSample(now, state); (Delays{2: delay}).HasCongestedLink([]*wire.Member{{NodeId: 1}, {NodeId: 2}}) {
+				congestedTime += sampleInterval
 			}
 		}
-		return transientTime
+		return congestedTime
 	}
-	for _, median := range []Delay{{Network: time.Second}, {Backlog: time.Second}, {LossPercent: 20}} {
-		testutil.RequireValue(t, "the time with the backlog of a cut link", measureTransientTime(Delay{Backlog: ShedDelay}), 0)
-		testutil.RequireValue(t, "the time with congestion", measureTransientTime(median), maxTransientDuration)
-	}
+	testutil.RequireValue(t, "the congested time at the capacity", measureCongestedTime(1000), 0)
+	testutil.RequireValue(t, "the congested time at twice the capacity", measureCongestedTime(500).Round(time.Second), time.Minute)
+	testutil.RequireValue(t, "the congested time after a cut", measureCongestedTime(0).Round(time.Second), congestionMemory)
 }

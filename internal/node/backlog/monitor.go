@@ -20,7 +20,6 @@ type Monitor struct {
 	mesh                      *transport.Mesh
 	isRunning, hasSlowRequest atomic.Bool
 	delays                    atomic.Pointer[Delays]
-	isTransient               atomic.Bool
 }
 
 // NewMonitor returns a Monitor of the links of mesh.
@@ -33,10 +32,6 @@ func (m *Monitor) GetDelays() Delays {
 	}
 	return nil
 }
-
-// IsTransientlyCongested reports whether most links are congested, and clients may not have reacted yet. A stall of a
-// primary is then no reason to replace it: the reconfiguration would wait in the same queues, and add to them.
-func (m *Monitor) IsTransientlyCongested() bool { return m.isTransient.Load() }
 
 // RecordLatency takes the time that a request has spent in the node. It does not block.
 func (m *Monitor) RecordLatency(latency time.Duration) {
@@ -51,17 +46,21 @@ func (m *Monitor) RecordLatency(latency time.Duration) {
 func (m *Monitor) sampleLinks() {
 	defer m.isRunning.Store(false)
 	defer m.delays.Store(nil)
-	var congestion episode
 	startTime := time.Now()
 	meters, updated, delays := map[*transport.Conn]linkMeter{}, map[*transport.Conn]linkMeter{}, Delays{}
 	for idleCount := 0; idleCount < idleSampleCount; idleCount++ {
 		clear(updated)
 		clear(delays)
+		wasCongested := false
 		for node, conn := range m.mesh.ListNodeConns() {
 			meter := meters[conn]
 			if delay, isInUse := meter.addSample(time.Since(startTime), conn.ReadOutputState()); isInUse {
 				delays[node] = delay
+			} else if delay.WasCongested {
+				delay.Backlog = delay.LiveBacklog
+				delays[node] = delay
 			}
+			wasCongested = wasCongested || delays[node].WasCongested
 			updated[conn] = meter
 		}
 		meters, updated = updated, meters
@@ -70,8 +69,7 @@ func (m *Monitor) sampleLinks() {
 		} else {
 			m.delays.Store(nil)
 		}
-		m.isTransient.Store(congestion.addSample(time.Since(startTime), delays[medianKey]))
-		if m.hasSlowRequest.Swap(false) || m.isTransient.Load() || delays[medianKey].Backlog != 0 {
+		if m.hasSlowRequest.Swap(false) || wasCongested || delays[medianKey].Backlog != 0 {
 			idleCount = 0
 		}
 		time.Sleep(sampleInterval)

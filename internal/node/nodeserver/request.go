@@ -200,7 +200,8 @@ func (r *clientRequest) reportDelays(response *wire.Response) {
 	runner.node.backlog.RecordLatency(duration)
 	response.NodeDurationUs = uint32(min(max(duration.Microseconds(), 1), math.MaxUint32))
 	delay := runner.getQuorumDelay(r.request.Partition)
-	response.BacklogMs, response.LossPercent = uint32(delay.LiveBacklog.Milliseconds()), uint32(delay.LossPercent)
+	response.BacklogMs, response.LossPercent = uint32(delay.MeanBacklog.Milliseconds()), uint32(delay.LossPercent)
+	response.WasCongested = delay.WasCongested
 }
 
 // sendResponse runs under the lock of the request's shard.

@@ -15,13 +15,13 @@ var _ = registerMutants([]mutant{
 		"cluster/liveness/detector.go", "if state.probe.isUrgent {", "if false {",
 	}}},
 	{name: "backlog-is-ignored", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", "float64(sample.Backlog)/float64(backlogTarget)", "0",
+		"cluster/retry/window.go", "float64(s.Backlog)/float64(backlogTarget)", "0",
 	}}},
 	{name: "losses-are-ignored", testPackage: "cluster/retry", test: "TestReportOfPrimaryPausesConnection", edits: []edit{{
-		"cluster/retry/window.go", "float64(sample.LossPercent)/lossTargetPercent", "0",
+		"cluster/retry/window.go", "float64(s.LossPercent)/lossTargetPercent", "0",
 	}}},
 	{name: "own-delay-pauses-connection", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeNeverPausesConnection", edits: []edit{{
-		"cluster/retry/window.go", " || reportedLoad <= 1", "",
+		"cluster/retry/window.go", "if reportedLoad > 1 {", "if true {",
 	}}},
 	{name: "oldest-call-is-always-next", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
 		"cluster/retry/wait_policy.go", "oldestAge > oldestTimeout/2", "false",

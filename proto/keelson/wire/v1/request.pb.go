@@ -572,10 +572,13 @@ type Response struct {
 	// for a request that no partition serves, and from release 0.4.0.
 	NodeDurationUs uint32 `protobuf:"varint,14,opt,name=node_duration_us,json=nodeDurationUs,proto3" json:"node_duration_us,omitempty"`
 	Reason         Reason `protobuf:"varint,15,opt,name=reason,proto3,enum=keelson.wire.v1.Reason" json:"reason,omitempty"`
-	// How long the primary's messages wait before they leave for a quorum, although TCP receives acknowledgements.
+	// The recent mean time for which the primary's messages wait before they leave for a quorum, although TCP receives
+	// acknowledgements.
 	BacklogMs uint32 `protobuf:"varint,16,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// The part of the recent time in which TCP has reacted to lost packets on those links.
 	LossPercent uint32 `protobuf:"varint,18,opt,name=loss_percent,json=lossPercent,proto3" json:"loss_percent,omitempty"`
+	// Those links have had such a backlog or losses in the last 2 s, so a delay in the network is probably a queue.
+	WasCongested bool `protobuf:"varint,19,opt,name=was_congested,json=wasCongested,proto3" json:"was_congested,omitempty"`
 	// CODE_CLOCK_SKEW: the part of partition_time by which this partition's session clock is ahead of the cluster's time.
 	PartitionTimeLead int64 `protobuf:"varint,40,opt,name=partition_time_lead,json=partitionTimeLead,proto3" json:"partition_time_lead,omitempty"`
 	// Only in a stored record: the version of the entry that wrote it. The record of a request ID has it from cluster
@@ -736,6 +739,13 @@ func (x *Response) GetLossPercent() uint32 {
 	return 0
 }
 
+func (x *Response) GetWasCongested() bool {
+	if x != nil {
+		return x.WasCongested
+	}
+	return false
+}
+
 func (x *Response) GetPartitionTimeLead() int64 {
 	if x != nil {
 		return x.PartitionTimeLead
@@ -852,7 +862,7 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x122\n" +
-	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\xc0\x06\n" +
+	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\xe5\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.keelson.wire.v1.CodeR\x04code\x12\x18\n" +
@@ -873,7 +883,8 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x06reason\x18\x0f \x01(\x0e2\x17.keelson.wire.v1.ReasonR\x06reason\x12\x1d\n" +
 	"\n" +
 	"backlog_ms\x18\x10 \x01(\rR\tbacklogMs\x12!\n" +
-	"\floss_percent\x18\x12 \x01(\rR\vlossPercent\x12.\n" +
+	"\floss_percent\x18\x12 \x01(\rR\vlossPercent\x12#\n" +
+	"\rwas_congested\x18\x13 \x01(\bR\fwasCongested\x12.\n" +
 	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\x12%\n" +
 	"\x0erecord_version\x18< \x01(\x04R\rrecordVersion\x12\x19\n" +
 	"\bis_split\x18F \x01(\bR\aisSplitJ\x04\b\x11\x10\x12R\x0fquorum_delay_ms\">\n" +
