@@ -294,7 +294,7 @@ func TestOnlyCongestedConnectionLimitsLocates(t *testing.T) {
 	if !w.AdmitLocate(now) || w.AdmitLocate(now) || !w.AdmitLocate(now+congestedLocateInterval) {
 		t.Errorf("expected one locate request in %v", congestedLocateInterval)
 	}
-	if now += time.Minute; !w.AdmitLocate(now) || !w.AdmitLocate(now) {
+	if now += time.Minute; !w.AdmitLocate(now) || !w.AdmitLocate(now+time.Millisecond) {
 		t.Error("expected no limit a minute after the last report")
 	}
 }

@@ -30,6 +30,6 @@ var _ = registerMutants([]mutant{
 		"node/backlog/meter.go", "m.activeUntil-ShedDelay-m.marks[0].time", "now-m.marks[0].time",
 	}}},
 	{name: "cut-link-has-backlog", testPackage: "node/backlog", test: "TestBacklogIsAgeOfOldestUnsentByte", edits: []edit{{
-		"node/backlog/meter.go", "now < m.activeUntil", "true",
+		"node/backlog/meter.go", "return delay, now < m.activeUntil", "return delay, true",
 	}}},
 })
