@@ -4,6 +4,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 )
 
 // writtenChange is a Change whose rows are in extents.
@@ -53,7 +54,7 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 	}
 	e.mutex.Unlock()
 	// Merges only move rows, so what older lacks stays absent until this change is installed.
-	written.isBase = change.IsChunk || len(older.runs) == 0 && !isMerging
+	written.isBase = change.IsChunk || len(older.runs) == 0 && !isMerging && !change.IsCopying
 	// Most data compresses to about half.
 	plan := outputPlan{expectedBytes: int64(change.ByteCount) / 2, isBase: written.isBase, hasItemFilter: hasItemFilter}
 	if change.IsChunk && (change.IsCopying || written.chunkFile != nil) {
@@ -135,6 +136,10 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 	}
 	sequence := uint64(baseSequence)
 	if !written.isBase {
+		if change.IsCopying {
+			// The chunks then only append to their runs.
+			p.lastSequence = max(p.lastSequence, run.MaxBaseLayerCount)
+		}
 		p.lastSequence++
 		sequence = p.lastSequence
 	}

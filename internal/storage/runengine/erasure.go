@@ -39,14 +39,20 @@ func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
 		return
 	}
 	e.erasure.deletionCount++
-	for source := range p.current.iterateExtents {
-		if file := source.file; file.hasDeadExtent() && !file.isHeld || len(erased.ListOverlapping(source.index.Range)) > 0 {
+	for _, use := range p.current.files {
+		if file := use.file; file.hasDeadExtent() && !file.isHeld {
 			e.erasure.files[file.number] = file
 		}
 	}
 	for _, stored := range p.current.runs {
+		for index := 0; stored.hasClipped && index < len(stored.segments); index++ {
+			if member := &stored.segments[index]; member.isClipped && len(erased.ListOverlapping(member.extent.index.Range)) > 0 {
+				e.erasure.files[member.extent.file.number] = member.extent.file
+			}
+		}
 		for index, holes := range stored.iterateOverlapping(erased) {
 			member := &stored.segments[index]
+			e.erasure.files[member.extent.file.number] = member.extent.file
 			member.extent.file.erasedBytes += member.measureBlocksIn(holes)
 			e.addHolesLocked(member.extent.file, len(holes))
 		}

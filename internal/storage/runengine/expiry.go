@@ -69,6 +69,9 @@ func (d *expiryDebt) computeScore(inputBytes int64) float64 {
 func (e *Engine) scheduleExpiryLocked(p *partitionState) {
 	var next id.Time
 	for source := range p.current.iterateExtents {
+		if p.current.expiringCount == 0 {
+			break
+		}
 		summary := source.index.Expiry
 		if summary == nil {
 			continue

@@ -41,6 +41,8 @@ type segment struct {
 	sizeBytes int64
 	// isUnreadable makes queries skip the segment (unreadable.go). The manifest does not store it.
 	isUnreadable bool
+	// isClipped is true if the range is smaller than that of the extent.
+	isClipped bool
 }
 
 // sortedRun has segments in key order that do not overlap.
@@ -48,8 +50,10 @@ type sortedRun struct {
 	sequence  uint64
 	segments  []segment
 	sizeBytes int64
-	// hasUnreadable is true if any segment is unreadable.
-	hasUnreadable bool
+	// hasUnreadable is true if any segment is unreadable, and hasClipped if any lacks a part of its extent's range.
+	hasUnreadable, hasClipped bool
+	// usedCount, unless it is nil, is the length of the longest run that shares the array of segments. Engine.mutex guards it.
+	usedCount *int
 	// filter is that of the extent if the run has one segment. A lookup would otherwise miss the processor's cache five times
 	// on its way to a filter that rejects it.
 	filter run.KeyFilter
@@ -59,6 +63,10 @@ type sortedRun struct {
 type version struct {
 	// runs is in descending order of sequence, and has no empty run.
 	runs []sortedRun
+	// files has each file of the segments once, and holds a reference to it.
+	files []fileUse
+	// expiringCount is the number of segments whose extents have items with an expiry time.
+	expiringCount int
 	// progress is nil if the partition has no progress record.
 	progress       []byte
 	horizon        partition.Horizon
@@ -66,6 +74,12 @@ type version struct {
 	referenceCount atomic.Int32
 	// absentItemCount is that of the partition.
 	absentItemCount *atomic.Int64
+}
+
+// fileUse counts the segments of a version in one file.
+type fileUse struct {
+	file         *dataFile
+	segmentCount int
 }
 
 // emptyVersion has no files, so its reference count has no meaning.
@@ -78,6 +92,7 @@ func makeSegment(source *extent, keyRange keys.Range) segment {
 	first, end := source.index.FindBlocks(keyRange)
 	blockBytes := source.index.GetBlockOffset(end) - source.index.GetBlockOffset(first)
 	return segment{
+		isClipped: !bytes.Equal(keyRange.Start, source.index.Range.Start) || !bytes.Equal(keyRange.End, source.index.Range.End),
 		startPrefix: makeKeyPrefix(keyRange.Start), endPrefix: makeKeyPrefix(keyRange.End), Range: keyRange,
 		extent: source, sizeBytes: blockBytes + blockBytes*int64(source.IndexBytes)/int64(source.BlockBytes),
 	}
@@ -200,14 +215,30 @@ func reviewRow(row *partition.Mutation, older []sortedRun) (deletedBytes int64, 
 
 func makeRun(sequence uint64, segments []segment) sortedRun {
 	made := sortedRun{sequence: sequence, segments: segments}
-	for _, member := range segments {
-		made.sizeBytes += member.sizeBytes
-		made.hasUnreadable = made.hasUnreadable || member.isUnreadable
-	}
-	if len(segments) == 1 {
-		made.filter = segments[0].extent.index.GetKeyFilter()
-	}
+	made.summarizeSegments(segments)
 	return made
+}
+
+// summarizeSegments follows the addition of segments.
+func (r *sortedRun) summarizeSegments(added []segment) {
+	for _, member := range added {
+		r.sizeBytes += member.sizeBytes
+		r.hasUnreadable = r.hasUnreadable || member.isUnreadable
+		r.hasClipped = r.hasClipped || member.isClipped
+	}
+	if r.filter = (run.KeyFilter{}); len(r.segments) == 1 {
+		r.filter = r.segments[0].extent.index.GetKeyFilter()
+	}
+}
+
+// appendSegments takes segments above those of r, and usually copies none of the others: a copy appends thousands of times.
+func (r *sortedRun) appendSegments(added []segment) {
+	if r.usedCount == nil || *r.usedCount != len(r.segments) || cap(r.segments)-len(r.segments) < len(added) {
+		r.segments, r.usedCount = slices.Clip(r.segments), new(int)
+	}
+	r.segments = append(r.segments, added...)
+	*r.usedCount = len(r.segments)
+	r.summarizeSegments(added)
 }
 
 // removeRanges returns a copy of runs in which the segments that isSelected accepts lack removed.
@@ -269,6 +300,10 @@ func insertSegments(runs []sortedRun, sequence uint64, added []segment) []sorted
 		return slices.Insert(runs, position, makeRun(sequence, added))
 	}
 	rest := runs[position].segments
+	if countSegmentsBefore(rest, added[0].Start) == len(rest) {
+		runs[position].appendSegments(added)
+		return runs
+	}
 	segments := make([]segment, 0, len(rest)+len(added))
 	for _, member := range added {
 		count := countSegmentsBefore(rest, member.Start)
@@ -300,34 +335,82 @@ func (v *version) iterateExtents(yield func(*extent) bool) {
 	}
 }
 
-// iterateFiles yields each file at least once.
-func (v *version) iterateFiles(yield func(*dataFile) bool) {
-	var file *dataFile
-	for source := range v.iterateExtents {
-		if file != source.file {
-			if file = source.file; !yield(file) {
-				return
+// iterateChanges yields the segments that v lacks with a sign of 1, and those that runs lacks with -1. It can yield others
+// with both signs.
+func (v *version) iterateChanges(runs []sortedRun) iter.Seq2[*segment, int] {
+	return func(yield func(*segment, int) bool) {
+		for previous := v.runs; len(previous)+len(runs) > 0; {
+			var removed, added []segment
+			hasRemoved := len(previous) > 0 && (len(runs) == 0 || previous[0].sequence >= runs[0].sequence)
+			if len(runs) > 0 && (len(previous) == 0 || runs[0].sequence >= previous[0].sequence) {
+				added, runs = runs[0].segments, runs[1:]
+			}
+			if hasRemoved {
+				removed, previous = previous[0].segments, previous[1:]
+			}
+			removed, added = trimCommonSegments(removed, added)
+			for index := range added {
+				if !yield(&added[index], 1) {
+					return
+				}
+			}
+			for index := range removed {
+				if !yield(&removed[index], -1) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// installLocked makes a new version current.
+// trimCommonSegments removes the leading and trailing segments that have the same extent and size in both.
+func trimCommonSegments(first, second []segment) (_, _ []segment) {
+	if count := min(len(first), len(second)); count > 0 && &first[0] == &second[0] {
+		return first[count:], second[count:]
+	}
+	isSame := func(a, b *segment) bool { return a.extent == b.extent && a.sizeBytes == b.sizeBytes }
+	for len(first) > 0 && len(second) > 0 && isSame(&first[0], &second[0]) {
+		first, second = first[1:], second[1:]
+	}
+	for len(first) > 0 && len(second) > 0 && isSame(&first[len(first)-1], &second[len(second)-1]) {
+		first, second = first[:len(first)-1], second[:len(second)-1]
+	}
+	return first, second
+}
+
+// countSegment takes the arguments of accountLocked. fileIndex is a guess of the index in v.files, and the result is that index.
+func (v *version) countSegment(counted *segment, sign, fileIndex int) int {
+	if file := counted.extent.file; fileIndex >= len(v.files) || v.files[fileIndex].file != file {
+		if fileIndex = slices.IndexFunc(v.files, func(use fileUse) bool { return use.file == file }); fileIndex < 0 {
+			fileIndex, v.files = len(v.files), append(v.files, fileUse{file: file})
+		}
+	}
+	v.files[fileIndex].segmentCount += sign
+	if counted.extent.index.Expiry != nil {
+		v.expiringCount += sign
+	}
+	return fileIndex
+}
+
+// installLocked makes a new version current. Its time does not depend on the segments that stay.
 func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []byte) {
 	previous := p.current
 	decoded := decodeProgress(progress)
 	next := &version{runs: runs, progress: progress, horizon: decoded.ExpiryHorizon, isRetired: decoded.IsRetired}
 	next.absentItemCount = &p.policy.absentItemCount
 	next.referenceCount.Store(1)
-	for added := range next.iterateSegments {
-		added.extent.file.referenceCount++
-		e.accountLocked(added, 1)
+	next.files, next.expiringCount = slices.Clone(previous.files), previous.expiringCount
+	fileIndex := 0
+	for changed, sign := range previous.iterateChanges(runs) {
+		e.accountLocked(changed, sign)
+		fileIndex = next.countSegment(changed, sign, fileIndex)
 	}
-	for removed := range previous.iterateSegments {
-		e.accountLocked(removed, -1)
+	next.files = slices.DeleteFunc(next.files, func(use fileUse) bool { return use.segmentCount == 0 })
+	for _, use := range next.files {
+		use.file.referenceCount++
 	}
-	for file := range previous.iterateFiles {
-		e.reviewFileLocked(file)
+	for _, use := range previous.files {
+		e.reviewFileLocked(use.file)
 	}
 	p.current = next
 	if next.isRetired && !previous.isRetired {
@@ -387,7 +470,7 @@ func (e *Engine) releaseVersion(released *version) {
 }
 
 func (e *Engine) releaseFilesLocked(released *version) {
-	for member := range released.iterateSegments {
-		e.releaseFileLocked(member.extent.file)
+	for _, use := range released.files {
+		e.releaseFileLocked(use.file)
 	}
 }
