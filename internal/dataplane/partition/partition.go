@@ -45,6 +45,8 @@ type Store interface {
 	InstallClone(partition id.Partition, keyRange keys.Range, source PinnedRows, cloned keys.RangeSet, progress *wire.Progress)
 	// HasChunkBacklog reports whether so much of what ReplaceRange and InstallExtent took waits for the disk that copies must pause.
 	HasChunkBacklog() bool
+	// GetMergeBacklog returns the number of the partition's runs beyond that from which its merges are overdue.
+	GetMergeBacklog(partition id.Partition) int
 	// WriteBackPartition makes the driver's next flush cover all earlier calls for partition.
 	WriteBackPartition(partition id.Partition)
 	// Drop removes keyRange and the partition's progress. Earlier results of GetCache must not be used afterwards.

@@ -79,6 +79,8 @@ type follower struct {
 	bulkIndex id.Index
 	// syncDuration is that of its latest sync, or 0 unless that was slow.
 	syncDuration time.Duration
+	// mergeBacklog is that of its latest acknowledgement.
+	mergeBacklog int
 	// gapIndex is its backfill.getRetainedIndex.
 	gapIndex id.Index
 	// resetIndex is the base of the last RESET.
@@ -161,7 +163,7 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 		f.consistentMatch = 0
 	}
 	f.syncDuration = min(time.Duration(message.SyncMicros)*time.Microsecond, maxSlowSyncDuration)
-	f.gapIndex = id.Index(message.HintIndex)
+	f.gapIndex, f.mergeBacklog = id.Index(message.HintIndex), int(message.MergeBacklog)
 	if f.isDamaged != message.Damaged {
 		f.isDamaged = message.Damaged
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)

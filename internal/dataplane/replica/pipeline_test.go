@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -54,23 +51,51 @@ func TestCatchUpSendsAdjacentEntriesTogether(t *testing.T) {
 	testutil.RequireValue(t, "the entries of the largest APPEND", maxCount, maxAdjacentEntries)
 }
 
-// A node whose engine has too many runs reports partition.DiskCongested.
+// Each write of the load adds a run on node 2, whose merges have stopped. From congestedRunCount on its node would refuse writes.
 func TestBulkLoadSlowsDownForCongestedSecondary(t *testing.T) {
-	const writeCount, valueBytes = 256, 32 << 10
+	const attemptCount, valueBytes, overdueRunCount, congestedRunCount = 40, 1 << 20, 64, 96
 	c := newTestCluster(t)
-	c.nodes[2].diskState = partition.DiskCongested
-	isSlowed := false
-	for index := 0; index < writeCount && !isSlowed; index++ {
-		c.putValue(0, strconv.Itoa(index), strings.Repeat("v", valueBytes))
+	congested, primary := c.nodes[2], c.nodes[0].getPrimary()
+	for index := range attemptCount {
+		if code, _ := primary.CheckCapacity(); code == wire.Code_CODE_OK {
+			congested.store.MergeBacklog++
+			c.putValue(0, strconv.Itoa(index), strings.Repeat("v", valueBytes))
+		}
 		c.advanceTime(10 * time.Millisecond)
-		code, _ := c.nodes[0].getPrimary().CheckCapacity()
-		isSlowed = code == wire.Code_CODE_OVERLOADED
+	}
+	if overdueRunCount+congested.store.MergeBacklog >= congestedRunCount {
+		t.Fatalf("the secondary has taken %d of %d writes", congested.store.MergeBacklog, attemptCount)
 	}
 	c.reconfigurePartition(2, 2, initialVoters, initialVoters)
-	c.putValue(2, "first", "1")
-	var violation error
-	if code, message := c.nodes[2].getPrimary().CheckCapacity(); !isSlowed && code == wire.Code_CODE_OVERLOADED {
-		violation = fmt.Errorf("the secondary has taken all %d writes, and as the primary it answers %q", writeCount, message)
+	for range 100 {
+		code, _ := congested.getPrimary().CheckCapacity()
+		testutil.RequireValue(t, "the code for a small write to the new primary", code, wire.Code_CODE_OK)
+		c.putValue(2, "first", "1")
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestMergeBacklogLimitsRateUntilItEnds(t *testing.T) {
+	const valueBytes, step, stepCount = 32 << 10, 10 * time.Millisecond, 200
+	for _, nodeIndex := range []int{0, 2} {
+		c := newTestCluster(t)
+		countAdmitted := func() (count int) {
+			for range stepCount {
+				if code, _ := c.nodes[0].getPrimary().CheckCapacity(); code == wire.Code_CODE_OK {
+					c.putValue(0, "key", strings.Repeat("v", valueBytes))
+					count++
+				}
+				c.advanceTime(step)
+			}
+			return count
+		}
+		c.nodes[nodeIndex].store.MergeBacklog = 100
+		if count, expected := countAdmitted(), int(minThrottledRate*(step*stepCount).Seconds()/valueBytes); count < expected || count > expected+8 {
+			t.Errorf("%d writes were admitted with a backlog on node %d, expected about %d", count, nodeIndex, expected)
+		}
+		if c.nodes[nodeIndex].isCutOff = nodeIndex != 0; nodeIndex == 0 {
+			c.nodes[nodeIndex].store.MergeBacklog = 0
+		}
+		countAdmitted()
+		testutil.RequireValue(t, "the writes after the backlog or its node has gone", countAdmitted(), stepCount)
+	}
 }

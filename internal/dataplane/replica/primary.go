@@ -67,6 +67,7 @@ type Primary struct {
 	// writeWaitStart is the time of the last progress while entries are unapplied, and otherwise 0.
 	writeWaitStart time.Duration
 
+	throttle     writeThrottle
 	confirmation confirmation
 	clock        primaryClock
 	scrubVote    *scrubVote

@@ -107,6 +107,7 @@ func (s *secondary) sendAcknowledgement() {
 	if duration := h.environment.GetSyncDuration(); duration > minSlowSyncDuration {
 		message.SyncMicros = uint64(duration.Microseconds())
 	}
+	message.MergeBacklog = uint32(h.config.Store.GetMergeBacklog(r.partition))
 	message.Copying = r.data.IsCopying()
 	message.HintIndex = uint64(r.backfill.getRetainedIndex())
 	diskState := h.environment.GetDiskState()

@@ -65,6 +65,7 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 	}
 	p.loader.RecordProgress()
 	p.host.writeShares.AddUsage(p.GetID().GetTable(), len(batch), writeShareBytes)
+	p.throttle.recordWrite(p.host.now, len(batch), findMergeBacklog(p))
 	var copies partition.Batch
 	if p.splitter.staging != nil {
 		batch, copies = p.splitter.mirrorBatch(batch)
@@ -130,6 +131,8 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
 	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.credit == 0 && f.isLagging() }):
 		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"
+	case p.throttle.isExhausted(h.now):
+		return wire.Code_CODE_OVERLOADED, "the merges of a replica cannot keep up with the writes"
 	default:
 		return wire.Code_CODE_OK, ""
 	}

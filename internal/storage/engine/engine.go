@@ -63,6 +63,8 @@ type Engine interface {
 	GetKeyFilter(partitionID id.Partition) KeyFilter
 	// IsCongested reports whether background work is so far behind that the node should refuse new client writes.
 	IsCongested() bool
+	// GetMergeBacklog is the method of partition.Store.
+	GetMergeBacklog(partitionID id.Partition) int
 	// AreReadsStalled reports whether reads have been running for longer than timeout without any of them ending.
 	AreReadsStalled(timeout time.Duration) bool
 	// ReleaseDamage reports that the durable progress records account for the DamageLog up to sequence, so that the next

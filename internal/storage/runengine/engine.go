@@ -172,6 +172,14 @@ func (e *Engine) MeasureUsage() engine.Usage {
 // IsCongested implements engine.Engine.
 func (e *Engine) IsCongested() bool { return e.congestedCount.Load() > 0 }
 
+// GetMergeBacklog implements engine.Engine.
+func (e *Engine) GetMergeBacklog(partitionID id.Partition) int {
+	if e.overdueCount.Load() == 0 {
+		return 0
+	}
+	return max(len(e.getVersion(partitionID).runs)-overdueRunCount, 0)
+}
+
 // AreReadsStalled implements engine.Engine.
 func (e *Engine) AreReadsStalled(timeout time.Duration) bool { return e.reads.IsStalled(timeout) }
 

@@ -92,7 +92,7 @@ func makeSegment(source *extent, keyRange keys.Range) segment {
 	first, end := source.index.FindBlocks(keyRange)
 	blockBytes := source.index.GetBlockOffset(end) - source.index.GetBlockOffset(first)
 	return segment{
-		isClipped: !bytes.Equal(keyRange.Start, source.index.Range.Start) || !bytes.Equal(keyRange.End, source.index.Range.End),
+		isClipped:   !bytes.Equal(keyRange.Start, source.index.Range.Start) || !bytes.Equal(keyRange.End, source.index.Range.End),
 		startPrefix: makeKeyPrefix(keyRange.Start), endPrefix: makeKeyPrefix(keyRange.End), Range: keyRange,
 		extent: source, sizeBytes: blockBytes + blockBytes*int64(source.IndexBytes)/int64(source.BlockBytes),
 	}
@@ -424,7 +424,7 @@ func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []b
 	e.overdueCount.Add(countCrossing(len(previous.runs), len(runs), overdueRunCount))
 	e.congestedCount.Add(countCrossing(len(previous.runs), len(runs), congestedRunCount))
 	if previous.referenceCount.Add(-1) == 0 {
-		e.releaseFilesLocked(previous)
+		previous.releaseFilesLocked(e)
 	}
 	e.markUnsyncedLocked(p)
 	e.merges.requestReviewLocked(p)
@@ -465,12 +465,12 @@ func (e *Engine) releaseVersion(released *version) {
 	if released.referenceCount.Add(-1) == 0 && len(released.runs) > 0 {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		e.releaseFilesLocked(released)
+		released.releaseFilesLocked(e)
 	}
 }
 
-func (e *Engine) releaseFilesLocked(released *version) {
-	for _, use := range released.files {
+func (v *version) releaseFilesLocked(e *Engine) {
+	for _, use := range v.files {
 		e.releaseFileLocked(use.file)
 	}
 }

@@ -141,6 +141,11 @@ func (s *Shard) HasChunkBacklog() bool {
 	return s.db.chunkBytes.Load() > s.db.options.MemoryBytes*chunkBacklogPercent/100
 }
 
+// GetMergeBacklog implements partition.Store.
+func (s *Shard) GetMergeBacklog(partitionID id.Partition) int {
+	return s.db.engine.GetMergeBacklog(partitionID)
+}
+
 // WaitForCapacity implements partition.Store.
 func (s *Shard) WaitForCapacity() {
 	for s.uncommittedBytes.Load() > s.db.shardBudget.Load()*congestedPercent/100 && !s.db.commitQueuedJobs() && s.IsOverloaded() {

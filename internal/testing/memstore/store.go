@@ -16,6 +16,8 @@ type Store struct {
 	rows map[id.Partition]Rows
 	// IsCold makes every read miss the cache.
 	IsCold bool
+	// MergeBacklog is the result of GetMergeBacklog.
+	MergeBacklog int
 	// ReadBytes is the size of the rows of all reads.
 	ReadBytes int
 	// progress holds encoded messages, so that no caller shares memory with the Store.
@@ -85,6 +87,9 @@ func (s *Store) InstallClone(
 ) {
 	s.ReplaceRange(partitionID, keyRange, source.(pinnedRows).ListPuts(cloned), progress)
 }
+
+// GetMergeBacklog implements partition.Store.
+func (s *Store) GetMergeBacklog(id.Partition) int { return s.MergeBacklog }
 
 // HasChunkBacklog implements partition.Store.
 func (s *Store) HasChunkBacklog() bool { return false }

@@ -1590,8 +1590,10 @@ type PeerMessage struct {
 	KeepsRows bool `protobuf:"varint,30,opt,name=keeps_rows,json=keepsRows,proto3" json:"keeps_rows,omitempty"`
 	// APPEND_ACCEPTED: the duration of the sender's latest sync in microseconds, if that was slow.
 	SyncMicros uint64 `protobuf:"varint,31,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
-	Chunk      *Chunk `protobuf:"bytes,20,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Digest     uint64 `protobuf:"fixed64,21,opt,name=digest,proto3" json:"digest,omitempty"`
+	// APPEND_ACCEPTED: the runs of the partition by which the sender's merges are overdue. Releases before 0.6.0 send 0.
+	MergeBacklog uint32 `protobuf:"varint,45,opt,name=merge_backlog,json=mergeBacklog,proto3" json:"merge_backlog,omitempty"`
+	Chunk        *Chunk `protobuf:"bytes,20,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Digest       uint64 `protobuf:"fixed64,21,opt,name=digest,proto3" json:"digest,omitempty"`
 	// APPEND: the receiver answers even if its matching index is unchanged.
 	Probe bool `protobuf:"varint,22,opt,name=probe,proto3" json:"probe,omitempty"`
 	// APPEND_ACCEPTED: the sender's disk is nearly full.
@@ -1782,6 +1784,13 @@ func (x *PeerMessage) GetKeepsRows() bool {
 func (x *PeerMessage) GetSyncMicros() uint64 {
 	if x != nil {
 		return x.SyncMicros
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetMergeBacklog() uint32 {
+	if x != nil {
+		return x.MergeBacklog
 	}
 	return 0
 }
@@ -2116,7 +2125,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"is_retired\x18( \x01(\bR\tisRetired\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xb8\b\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xdd\b\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -2142,7 +2151,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"keeps_rows\x18\x1e \x01(\bR\tkeepsRows\x12\x1f\n" +
 	"\vsync_micros\x18\x1f \x01(\x04R\n" +
-	"syncMicros\x12,\n" +
+	"syncMicros\x12#\n" +
+	"\rmerge_backlog\x18- \x01(\rR\fmergeBacklog\x12,\n" +
 	"\x05chunk\x18\x14 \x01(\v2\x16.keelson.wire.v1.ChunkR\x05chunk\x12\x16\n" +
 	"\x06digest\x18\x15 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05probe\x18\x16 \x01(\bR\x05probe\x12\x1b\n" +
