@@ -22,8 +22,9 @@ const (
 	// After rampDelay without a decrease, the rate is far below its limit, and rises by rampFactor instead. After twice that
 	// time it rises as at the start.
 	rampDelay, rampFactor = 3 * time.Second, 1.1
-	// Until more than startSlowPercent of a period's requests are slow, the rate rises by startFactor. That step is then undone.
-	startSlowPercent, startFactor = 3, 2
+	// Until more than startSlowPercent of a period's requests are slow, the rate rises by startFactor after each startPeriod.
+	// That step is then undone.
+	startSlowPercent, startFactor, startPeriod = 3, 2, 100 * time.Millisecond
 	// A failover slows requests for about a second, just when its repair begins. After restartDelay without a decrease, a rate
 	// below the initial one therefore starts again, at most once in restartInterval.
 	restartDelay, restartInterval = time.Second / 2, time.Minute
@@ -89,7 +90,7 @@ type latencyState struct {
 func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyDirection, byteCount int) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.rate == 0 || now >= p.periodStart+copyRatePeriod {
+	if p.rate == 0 || now >= p.periodStart+copyRatePeriod || p.isStarting && now >= p.periodStart+startPeriod {
 		p.adjustRate(now)
 	}
 	var pauseEnd time.Duration

@@ -78,3 +78,10 @@ func decodeLarge(message *wire.PeerMessage, encoded, extent []byte) error {
 	message.Chunk = &wire.Chunk{Extent: extent}
 	return message.UnmarshalVT(encoded)
 }
+
+// awaitCopyStep separates the steps of a copy. The gate covers a loop that is in a cycle or due, and the yield one that input
+// has woken, and the thread of the WAL.
+func (n *node) awaitCopyStep() {
+	n.loop.gate.AwaitSlot()
+	n.loop.pacer.Copies.YieldCore()
+}

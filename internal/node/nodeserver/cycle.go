@@ -267,7 +267,8 @@ func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded boo
 	if isBehind && len(t.groups) == 1 {
 		delay = 0
 	}
-	if t.isGated = t.node.coreCount == 1 && t.pacer.IsPaced(); !t.isGated {
+	t.isGated = t.node.coreCount == 1 && (t.pacer.IsPaced() || t.pacer.Copies.IsCopying(t.node.startTime.Add(now)))
+	if !t.isGated {
 		t.gate.Open()
 	} else if slot := t.gate.GetOwedSlot(now - start); slot > 0 && !t.canPauseBackground(isBehind, now-start) {
 		delay = max(delay, slot)

@@ -288,7 +288,7 @@ func (n *node) handOverPrimaries(ctx context.Context) {
 func (n *node) connectControlPlane() transport.Config {
 	n.control = controlclient.New(n.core, n.logger, func() { n.mesh.SelectConnections() })
 	config := transport.Config{
-		WaitForMemory: tuning.WaitForCollection, AllocateExtent: store.AcquireExtentBuffer, AwaitCore: n.loop.pacer.Copies.YieldCore,
+		WaitForMemory: tuning.WaitForCollection, AllocateExtent: store.AcquireExtentBuffer, AwaitCore: n.awaitCopyStep,
 		Hello: func() *wire.Hello {
 			return &wire.Hello{
 				Role: wire.Role_ROLE_NODE, ClusterId: n.core.GetClusterID(), NodeId: uint64(n.id), StoreId: uint64(n.core.GetStoreID()), Address: n.config.Address,

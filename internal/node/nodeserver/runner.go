@@ -46,7 +46,7 @@ func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *s
 	}
 	config.Workflows = n.configureWorkflows(runner, n.getShardCount())
 	config.Host.SendLarge, config.Host.ComputeReceiveRate = n.sendLarge, n.computeReceiveRate
-	config.Host.GetUnsentBytes, config.Host.AwaitCore = n.unsentChunkBytes.Load, n.loop.pacer.Copies.YieldCore
+	config.Host.GetUnsentBytes, config.Host.AwaitCore = n.unsentChunkBytes.Load, n.awaitCopyStep
 	config.OnPrimaryStart = func(primary *replica.Primary) {
 		n.loop.shares.countPrimary(primary.GetID().GetTable(), 1)
 		runner.output.startedPrimaries = append(runner.output.startedPrimaries, startedPrimary{primary.GetID(), primary.GetConfiguration()})

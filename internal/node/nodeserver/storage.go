@@ -48,7 +48,7 @@ func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node
 	n.database, n.engine, err = openStore(d.GetStorePath(), store.Options{OnDiskFull: func() { d.hasFailedFlush.Store(true) }, Options: engine.Options{
 		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.loop.pacer.GetBackgroundCores, Logger: n.logger,
-		AwaitCore: n.loop.gate.AwaitSlot, AwaitCopyStep: n.loop.pacer.Copies.YieldCore, OnDamage: n.core.HandleDamage, Arena: n.arena,
+		AwaitCore: n.loop.gate.AwaitSlot, AwaitCopyStep: n.awaitCopyStep, OnDamage: n.core.HandleDamage, Arena: n.arena,
 	}}, runengine.Options{
 		GetAvailableBytes: d.space.GetAvailableBytes,
 		IsConfirmed:       n.core.IsActive, Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes},

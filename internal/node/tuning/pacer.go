@@ -207,7 +207,7 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 		fullInterval := time.Duration(fullCycleRequests * float64(paceWindow) / max(rate, 1))
 		// Packets that cost CPU time outside the process gain more from a longer cycle (journal/packets.md).
 		networkFactor := 2 - min(p.processUtilization/max(utilization, stopUtilization), 1)
-		if p.Copies.isCopying(now) {
+		if p.Copies.IsCopying(now) {
 			utilization -= max(min(p.processUtilization, utilization)-requestFactor*p.cycleUtilization, 0)
 		}
 		scaled := time.Duration(min(networkFactor*math.Pow(utilization, 1.5), 1) * float64(maxPaceInterval))

@@ -1,14 +1,13 @@
 package tuning
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// A copy runs for minStepDuration before it yields its core, and for goroutineStepDuration before it yields its processor.
-	minStepDuration, goroutineStepDuration = 60 * time.Microsecond, time.Millisecond
+	// A copy runs for minStepDuration before it yields its core.
+	minStepDuration = 60 * time.Microsecond
 	// After a yield that has taken maxYieldDuration, it keeps the core for one part in owedDivisor of that time. Beside a process
 	// that is always busy, each step would otherwise wait for a whole time slice.
 	maxYieldDuration, owedDivisor = 2 * time.Millisecond, 4
@@ -20,8 +19,8 @@ const (
 // milliseconds, and a write needs five wake-ups on two nodes (journal/slices-in-copies.md). A lower priority would also delay
 // whoever waits for a lock of such a thread. The zero value is ready, and its methods are safe for concurrent use.
 type CopyYielder struct {
-	// These are the earliest times of the next yields, since clockOrigin.
-	coreYieldTime, processorYieldTime atomic.Int64
+	// coreYieldTime is the earliest time of the next yield, since clockOrigin.
+	coreYieldTime atomic.Int64
 }
 
 var clockOrigin = time.Now()
@@ -31,10 +30,6 @@ func (y *CopyYielder) YieldCore() {
 	start := time.Since(clockOrigin)
 	if int64(start) < y.coreYieldTime.Load() {
 		return
-	}
-	if int64(start) >= y.processorYieldTime.Load() {
-		y.processorYieldTime.Store(int64(start + goroutineStepDuration))
-		runtime.Gosched()
 	}
 	yieldThread()
 	end := time.Since(clockOrigin)
@@ -48,7 +43,8 @@ func computeStepDuration(yieldDuration time.Duration) time.Duration {
 	return min(yieldDuration/owedDivisor, maxYieldDuration)
 }
 
-func (y *CopyYielder) isCopying(now time.Time) bool {
+// IsCopying reports whether a copy has had a step in the last copyMemory.
+func (y *CopyYielder) IsCopying(now time.Time) bool {
 	yieldTime := time.Duration(y.coreYieldTime.Load())
 	return yieldTime != 0 && now.Sub(clockOrigin) < yieldTime+copyMemory
 }

@@ -196,6 +196,10 @@ func (c *Conn) Flush() {
 // tryWriteBatch returns true if it wrote the whole batch. Otherwise it has passed the write side to a goroutine.
 func (c *Conn) tryWriteBatch() bool {
 	for index, next := range c.batch {
+		if next.loan != nil {
+			go c.drainQueue(nil, nil, index)
+			return false
+		}
 		data, owner := c.encryptChunk(next)
 		data = c.socket.direct.tryWrite(data)
 		if len(data) != 0 {
@@ -214,6 +218,9 @@ func (c *Conn) drainQueue(remainder []byte, owner *buffer, nextIndex int) {
 	c.writeBlocking(remainder, owner)
 	for more := true; more; more = c.takeNextBatch() {
 		for _, next := range c.batch[nextIndex:] {
+			if next.loan != nil {
+				c.awaitCore()
+			}
 			if !next.isExpired() {
 				c.writeBlocking(c.encryptChunk(next))
 			}
@@ -223,9 +230,6 @@ func (c *Conn) drainQueue(remainder []byte, owner *buffer, nextIndex int) {
 }
 
 func (c *Conn) encryptChunk(next chunk) ([]byte, *buffer) {
-	if next.loan != nil {
-		c.awaitCore()
-	}
 	data, owner, err := c.socket.encryptData(next.data)
 	if err != nil {
 		c.CloseWithError(fmt.Errorf("encrypt: %w", err))

@@ -55,7 +55,7 @@ func parseExtentHeader(payload []byte) (headerLength, extentBytes int) {
 }
 
 // EnqueueExtent is Enqueue for a message whose chunk has an extent. If it returns true, it refers to the extent until it calls
-// release, which must not block. Only a goroutine that may block flushes such a link.
+// release, which must not block.
 func (l *Link) EnqueueExtent(message *wire.PeerMessage, release func()) bool {
 	loan := &extentLoan{release: release}
 	limitBytes := extentQueueFactor * l.mesh.config.Limits.SendQueueBytes
