@@ -3,6 +3,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,12 +37,13 @@ const (
 
 // benchmark holds the flags and the cluster.
 type benchmark struct {
-	binary, directory, sourceDirectory string
-	sizeMiB, memoryMiB, nodeCoreCount  int
-	replicaCount                       int
-	writeRate, otherRate               float64
-	baseline, outage                   time.Duration
-	isIsolated                         bool
+	binary, directory, sourceDirectory, primaryDirectory string
+	sizeMiB, memoryMiB, nodeCoreCount                    int
+	replicaCount                                         int
+	writeRate, otherRate                                 float64
+	baseline, outage                                     time.Duration
+	losesSource                                          bool
+	isIsolated                                           bool
 
 	output  io.Writer
 	cluster *devcluster.Cluster
@@ -49,6 +51,8 @@ type benchmark struct {
 	targets []loadgen.Target
 	// removed is the voter that the copy replaces.
 	removed *devcluster.Process
+	// voters are the nodes that have the large partition at first.
+	voters []string
 }
 
 // NewCommand returns the benchmark's command.
@@ -67,6 +71,9 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&b.directory, "directory", "", "the parent of the temporary directory, with space for --replicas replicas")
 	flags.StringVar(&b.sourceDirectory, "source-directory", "",
 		"the same for the remaining voters, so that the new replica has its disk to itself (default: --directory)")
+	flags.StringVar(&b.primaryDirectory, "primary-directory", "", "the same for the primary (default: --source-directory)")
+	flags.BoolVar(&b.losesSource, "lose-source", false,
+		"drain the first voter, and lose the second for good, so that the quorum stays and two replicas are copied")
 	flags.IntVar(&b.sizeMiB, "size-mib", 20<<10, "size of the replica")
 	flags.IntVar(&b.replicaCount, "replicas", 3, "replicas of the large partition: 3, with which the second failure takes its quorum, or 5")
 	flags.IntVar(&b.memoryMiB, "memory-mib", 1024, "--memory of each node")
@@ -96,11 +103,14 @@ func (b *benchmark) runBenchmark(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	if b.sourceDirectory != "" {
-		if b.sourceDirectory, err = os.MkdirTemp(b.sourceDirectory, "rebuild"); err != nil {
+	for _, other := range []*string{&b.sourceDirectory, &b.primaryDirectory} {
+		if *other == "" {
+			continue
+		}
+		if *other, err = os.MkdirTemp(*other, "rebuild"); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, os.RemoveAll(b.sourceDirectory)) }()
+		defer func() { err = errors.Join(err, os.RemoveAll(*other)) }()
 	}
 	diskRate, err := measureDiskRate(directory)
 	if err != nil {
@@ -183,23 +193,37 @@ func (b *benchmark) prepareTables(ctx context.Context) (err error) {
 	return loadgen.Preload(ctx, bulk, b.targets, loadgen.KeyPassOptions{})
 }
 
-// selectVoters sets b.removed to a secondary, and moves the data of the other voters to b.sourceDirectory.
+// selectVoters sets b.removed to the last secondary, which a copy asks last, and moves the data of the other voters.
 func (b *benchmark) selectVoters(ctx context.Context) error {
 	described, err := b.waitForPartition(ctx, isHealthy)
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(described.Replicas, func(replica *keelsonv1.ReplicaInfo) bool { return replica.Node != described.Primary })
-	b.removed = b.cluster.FindProcess(described.Replicas[index].Node)
-	if b.sourceDirectory == "" {
-		return nil
-	}
-	for _, replica := range slices.Delete(described.Replicas, index, index+1) {
-		if err := moveData(ctx, b.cluster.FindProcess(replica.Node), filepath.Join(b.sourceDirectory, replica.Node)); err != nil {
+	for _, replica := range slices.Backward(described.Replicas) {
+		b.voters = append(b.voters, replica.Node)
+		directory := b.sourceDirectory
+		if replica.Node == described.Primary {
+			directory = cmp.Or(b.primaryDirectory, directory)
+		} else if b.removed == nil {
+			b.removed, directory = b.cluster.FindProcess(replica.Node), ""
+		}
+		if directory == "" {
+			continue
+		}
+		if err := moveData(ctx, b.cluster.FindProcess(replica.Node), filepath.Join(directory, replica.Node)); err != nil {
 			return fmt.Errorf("move the data of %s: %w", replica.Node, err)
 		}
 	}
-	_, err = b.waitForPartition(ctx, isHealthy)
+	// A planned stop moves the primary.
+	if _, err = b.waitForPartition(ctx, isHealthy); err != nil {
+		return err
+	}
+	_, err = b.waitForPartition(ctx, func(current *keelsonv1.DescribePartitionResponse) bool {
+		if current.Primary != described.Primary {
+			_, _ = b.admin.MovePrimary(ctx, &keelsonv1.MovePrimaryRequest{Table: largeTable, Node: described.Primary}) // It is repeated.
+		}
+		return current.Primary == described.Primary
+	})
 	return err
 }
 

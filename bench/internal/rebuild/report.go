@@ -48,8 +48,8 @@ func (b *benchmark) listPhases(m *measurement) []phase {
 	return []phase{
 		{"before the first failure", 0, b.baseline.Truncate(seriesInterval), false},
 		{"copy, until the second failure", b.baseline.Truncate(seriesInterval), faultTime, false},
-		{"second voter down", faultTime, quorumTime, b.replicaCount == 3},
-		{"first second after its return", quorumTime, quorumTime + time.Second, false},
+		{"second voter down", faultTime, quorumTime, b.replicaCount == 3 && !b.losesSource},
+		{"the next second", quorumTime, quorumTime + time.Second, false},
 		{"afterwards", quorumTime + time.Second, maxDuration, false},
 	}
 }
@@ -71,8 +71,11 @@ func (b *benchmark) writeReport(m *measurement, diskRate float64) error {
 	}
 	duration := m.copyEnd - m.copyStart
 	rate := float64(m.copiedBytes) / duration.Seconds()
-	fmt.Fprintf(b.output, "The second voter failed after %.1f s, and the partition had a primary %.1f s after its restart.\n",
-		(m.faultTime - m.copyStart).Seconds(), (m.quorumTime - m.restartTime).Seconds())
+	fmt.Fprintf(b.output, "The second voter failed after %.1f s, and the repair ended after %.1f s.\n",
+		(m.faultTime - m.copyStart).Seconds(), (m.repairEnd - m.copyStart).Seconds())
+	if !b.losesSource {
+		fmt.Fprintf(b.output, "The partition had a primary %.1f s after that voter's restart.\n", (m.quorumTime - m.restartTime).Seconds())
+	}
 	fmt.Fprintf(b.output, "Copied %.0f MB in %.1f s: %.0f MB/s, %.0f%% of the disk's %.0f MB/s.\n",
 		float64(m.copiedBytes)/1e6, duration.Seconds(), rate/1e6, 100*rate/diskRate, diskRate/1e6)
 	if failedCount > 0 {

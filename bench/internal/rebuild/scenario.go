@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -31,7 +32,9 @@ type measurement struct {
 	// copyEnd is when the learner has all rows. The second voter is down from faultTime to restartTime.
 	copyStart, faultTime, restartTime, copyEnd time.Duration
 	// quorumTime is when the manager reports a primary again after that restart.
-	quorumTime  time.Duration
+	quorumTime time.Duration
+	// repairEnd is when every lost voter is replaced.
+	repairEnd   time.Duration
 	copiedBytes uint64
 }
 
@@ -82,41 +85,66 @@ func (b *benchmark) measureRebuild(ctx context.Context) (*measurement, error) {
 	return &m, nil
 }
 
-// injectFaults removes one voter, and kills a secondary, the copy's source, in the middle of the repair.
+// removeNode kills node, deletes its data, and removes it once the large partition has another primary.
+func (b *benchmark) removeNode(ctx context.Context, node *devcluster.Process) error {
+	node.Kill()
+	_, err := b.waitForPartition(ctx, func(current *keelsonv1.DescribePartitionResponse) bool {
+		return current.Primary != "" && current.Primary != node.Name
+	})
+	if err = errors.Join(err, os.RemoveAll(node.DataDirectory)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for {
+		if _, err = b.admin.RemoveNode(ctx, &keelsonv1.RemoveNodeRequest{Node: node.Name}); err == nil {
+			return nil
+		}
+		if !wait.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("remove %s: %w", node.Name, err)
+		}
+	}
+}
+
+// injectFaults removes or drains one voter, and kills a secondary, the copy's source, in the middle of the repair.
 func (b *benchmark) injectFaults(ctx context.Context, start time.Time, m *measurement) error {
 	removed := b.removed
-	removed.Kill()
+	var err error
+	if b.losesSource {
+		_, err = b.admin.DrainNode(ctx, &keelsonv1.DrainNodeRequest{Node: removed.Name})
+	} else {
+		err = b.removeNode(ctx, removed)
+	}
+	if err != nil {
+		return err
+	}
 	described, err := b.waitForPartition(ctx, func(current *keelsonv1.DescribePartitionResponse) bool {
 		return current.Primary != "" && current.Primary != removed.Name
 	})
-	if err = errors.Join(err, os.RemoveAll(removed.DataDirectory)); err != nil {
+	if err != nil {
 		return err
 	}
 	interrupted := b.cluster.FindProcess(described.Replicas[slices.IndexFunc(described.Replicas, func(replica *keelsonv1.ReplicaInfo) bool {
 		return replica.Node != described.Primary && replica.Node != removed.Name
 	})].Node)
-	for _, err := b.admin.RemoveNode(ctx, &keelsonv1.RemoveNodeRequest{Node: removed.Name}); err != nil; {
-		if !wait.Sleep(ctx, pollInterval) || time.Since(start) > b.baseline+readyTimeout {
-			return fmt.Errorf("remove %s: %w", removed.Name, err)
-		}
-		_, err = b.admin.RemoveNode(ctx, &keelsonv1.RemoveNodeRequest{Node: removed.Name})
-	}
 	m.copyStart = time.Since(start)
-	isOld := func(replica *keelsonv1.ReplicaInfo) bool {
-		return slices.ContainsFunc(described.Replicas, func(old *keelsonv1.ReplicaInfo) bool { return old.ReplicaId == replica.ReplicaId })
+	isOld := func(replica *keelsonv1.ReplicaInfo) bool { return slices.Contains(b.voters, replica.Node) }
+	isReplaced := func(replica *keelsonv1.ReplicaInfo) bool {
+		return replica.Node == removed.Name || b.losesSource && replica.Node == interrupted.Name
 	}
-	var restartErr error
-	restarted := make(chan struct{})
+	var secondFault errgroup.Group
 	_, err = b.waitForPartition(ctx, func(current *keelsonv1.DescribePartitionResponse) bool {
-		now := time.Since(start)
+		now, isComplete := time.Since(start), isHealthy(current) && !slices.ContainsFunc(current.Replicas, isReplaced)
 		for _, learner := range slices.DeleteFunc(current.Replicas, isOld) {
+			if m.copyEnd != 0 {
+				break
+			}
 			m.copiedBytes = max(m.copiedBytes, learner.CopiedBytes)
 			if m.faultTime == 0 && (learner.Consistent || float64(learner.CopiedBytes) >= faultShare*float64(b.sizeMiB<<20)) {
 				m.faultTime, m.restartTime = now, now+b.outage
-				interrupted.Kill()
-				time.AfterFunc(b.outage, func() { restartErr = interrupted.Start(); close(restarted) })
+				secondFault.Go(func() error { return b.failSecondVoter(ctx, interrupted) })
 			}
-			if learner.Consistent && m.copyEnd == 0 {
+			if learner.Consistent {
 				m.copyEnd, m.copiedBytes = now, max(m.copiedBytes, learner.TotalBytes)
 			}
 		}
@@ -124,13 +152,19 @@ func (b *benchmark) injectFaults(ctx context.Context, start time.Time, m *measur
 		if m.faultTime != 0 && now > m.restartTime && m.quorumTime == 0 && isServing {
 			m.quorumTime = now
 		}
-		return m.quorumTime != 0 && m.copyEnd != 0 && isHealthy(current)
+		m.repairEnd = now
+		return m.quorumTime != 0 && m.copyEnd != 0 && isComplete
 	})
-	if err != nil {
-		return err
+	return errors.Join(err, secondFault.Wait())
+}
+
+func (b *benchmark) failSecondVoter(ctx context.Context, voter *devcluster.Process) error {
+	if b.losesSource {
+		return b.removeNode(ctx, voter)
 	}
-	<-restarted
-	return restartErr
+	voter.Kill()
+	wait.Sleep(ctx, b.outage)
+	return voter.Start()
 }
 
 func isHealthy(described *keelsonv1.DescribePartitionResponse) bool {

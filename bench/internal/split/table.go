@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -78,15 +77,8 @@ func (t *table) preloadItems(ctx context.Context) error {
 		for itemIndex := range itemCount {
 			write.Mutations = append(write.Mutations, client.Put(strconv.Itoa(itemIndex), makeValue(keyIndex, itemIndex)))
 		}
-		// The write is idempotent, and the merges of a large partition can fall behind.
-		for {
-			if _, err := t.store.Write(ctx, write); !errors.Is(err, client.ErrResourceExhausted) {
-				return err
-			}
-			if err := sleepFor(ctx, time.Second); err != nil {
-				return err
-			}
-		}
+		_, err := t.store.Write(ctx, write)
+		return err
 	})
 }
 
