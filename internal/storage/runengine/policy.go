@@ -16,9 +16,9 @@ const (
 	// merge into the base run when they reach maxSmallRatio times its size, and for their reads from minSmallRatio on.
 	tierWidth                    = 8
 	minSmallRatio, maxSmallRatio = 0.02, 0.5
-	// Merging bytesPerRead takes about the time of one read, for the processor and for the disk. A merge of small runs gets
-	// twice that, because it includes the latest flush, which has had no time to cause any read.
-	bytesPerRead, smallBytesPerRead = 7 << 10, 2 * bytesPerRead
+	// Merging bytesPerRead takes the disk about the time of one read, and merging busyBytesPerRead the processor. A merge of
+	// small runs gets smallRunFactor times that, because it includes the latest flush, which has had no time to cause any read.
+	bytesPerRead, busyBytesPerRead, smallRunFactor = 7 << 10, 2 << 10, 2
 	// maxUnreviewedCount is the longest queue of reviews with which merges keep up.
 	maxUnreviewedCount = 16
 	// A partition without commits is reviewed after every reviewQueryCount queries.
@@ -123,7 +123,7 @@ func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan
 		}
 	}
 	if !hasTier && s.canMergeForReads() {
-		tier, hasTier = planReadMerge(runs[:count], maxInputBytes)
+		tier, hasTier = planReadMerge(runs[:count], maxInputBytes, smallRunFactor*s.getBytesPerRead())
 	}
 	if canRewrite && p.policy.isCopying && !hasTier {
 		// The erasure of a shared file must not wait for the copy.
@@ -139,6 +139,14 @@ func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan
 // canMergeForReads reports whether the paced merges keep up. Merges for reads would otherwise displace those for size.
 func (s *mergeScheduler) canMergeForReads() bool {
 	return s.engine.behindCount.Load() == 0 && len(s.unreviewed) <= maxUnreviewedCount
+}
+
+// getBytesPerRead returns the size of the merge that one extra read justifies.
+func (s *mergeScheduler) getBytesPerRead() int64 {
+	if s.engine.common.GetBackgroundCores() != 0 {
+		return busyBytesPerRead
+	}
+	return bytesPerRead
 }
 
 // planRewrite finds the merges that involve the base run or free a sparse file.
@@ -157,7 +165,7 @@ func (s *mergeScheduler) planRewrite(p *partitionState) (plan mergePlan, isNeede
 		score := max(float64(debt.smallBytes)/maxSmallRatio/jitter, float64(debt.deletedBytes)/deletedRatio) / float64(debt.baseBytes+1)
 		score = max(score, debt.expiry.computeScore(candidate.inputBytes))
 		if float64(debt.smallBytes) > minSmallRatio*float64(debt.baseBytes) && s.canMergeForReads() {
-			score = max(score, debt.extraReadCount*bytesPerRead/jitter/float64(candidate.inputBytes))
+			score = max(score, debt.extraReadCount*float64(s.getBytesPerRead())/jitter/float64(candidate.inputBytes))
 		}
 		if score >= bestScore {
 			plan, isNeeded, bestScore = candidate, true, score
@@ -265,7 +273,7 @@ func planTierMerge(runs []sortedRun) (plan mergePlan, isNeeded bool) {
 }
 
 // planReadMerge takes small runs, newest first. It selects as many of the newest as their extra reads justify.
-func planReadMerge(runs []sortedRun, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
+func planReadMerge(runs []sortedRun, maxInputBytes, smallBytesPerRead int64) (plan mergePlan, isNeeded bool) {
 	var sizeBytes, extraReadCount int64
 	for index := range min(len(runs), maxMergeWidth) {
 		sizeBytes += runs[index].sizeBytes

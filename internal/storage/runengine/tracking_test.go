@@ -275,3 +275,18 @@ func measureTracking(b *testing.B, seed uint64, shape trackingShape) map[string]
 		"µs/scan":         float64(r.scanTime.Microseconds()) / float64(max(after.Scans.QueryCount, 1)),
 	}
 }
+
+func TestBusyNodeMergesLessForReads(t *testing.T) {
+	t.Parallel()
+	measureMergedBytes := func(backgroundCores float64) int64 {
+		r := newTrackingReplica(t, 0, 300, trackingShape{isUniform: true})
+		r.engine.common.GetBackgroundCores = func() float64 { return backgroundCores }
+		for range 30 {
+			r.runFlushInterval(50)
+		}
+		return r.engine.statistics.mergedBytes.Load()
+	}
+	if idleBytes, busyBytes := measureMergedBytes(0), measureMergedBytes(0.4); busyBytes > idleBytes*3/4 {
+		t.Errorf("a busy node has merged %d bytes, and an idle one %d", busyBytes, idleBytes)
+	}
+}
