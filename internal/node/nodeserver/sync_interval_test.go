@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
 func TestSpacedSyncIsLeftToLaterCycle(t *testing.T) {
 	thread := newLoopThread(newTestNode(t).loop)
+	thread.node.syncSignal = tuning.NewParker()
 	thread.syncTime = thread.node.getMonotonicTime()
 	thread.syncInterval.Store(time.Hour)
 	thread.output.peers.wakesSyncLoop = true

@@ -45,6 +45,8 @@ type dataFile struct {
 	holeCount int
 	// erasedBytes is the size of the blocks in those ranges. They stay part of liveBytes while any segment overlaps them.
 	erasedBytes int64
+	// toleratedBytes is the file's part of Engine.files.toleratedBytes.
+	toleratedBytes int64
 	// isSparse files get no further extent, and their segments are rewritten.
 	isSparse bool
 	// isHeld is true during a writer's batch, whose extents count as used before they are live.
@@ -84,6 +86,9 @@ func isResourceError(err error) bool {
 
 // fileTable keeps the recently used files open, by the CLOCK algorithm.
 type fileTable struct {
+	// toleratedBytes is the sum over all files. Engine.mutex guards it.
+	toleratedBytes int64
+
 	fileSystem   wal.FS
 	directory    string
 	maxOpenCount int
@@ -203,6 +208,24 @@ func (e *Engine) releaseFileLocked(file *dataFile) {
 	}
 }
 
+// The small runs in a shared file soon merge, which frees it at no cost. So its rewrite waits until only one part in
+// toleratedDivisor is live, while the dead bytes of all such files are below the store's size over maxToleratedDivisor.
+const toleratedDivisor, maxToleratedDivisor = 8, 16
+
+// tolerateDeadBytesLocked reports whether the rewrite of file can wait.
+func (e *Engine) tolerateDeadBytesLocked(file *dataFile, needsRewrite bool) (isTolerated bool) {
+	e.files.toleratedBytes -= file.toleratedBytes
+	file.toleratedBytes = 0
+	deadBytes := file.usedBytes - file.liveBytes
+	isTolerated = needsRewrite && !file.isSparse && len(file.owners) > 1 && e.erasure.files[file.number] == nil && file.erasedBytes == 0 &&
+		file.liveBytes > file.usedBytes/toleratedDivisor && e.files.toleratedBytes+deadBytes <= e.diskBytes/maxToleratedDivisor
+	if isTolerated {
+		file.toleratedBytes = deadBytes
+		e.files.toleratedBytes += deadBytes
+	}
+	return isTolerated
+}
+
 // reviewFileLocked follows a decrease of the file's live bytes.
 func (e *Engine) reviewFileLocked(file *dataFile) {
 	if file.liveBytes == 0 {
@@ -214,6 +237,7 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 		maxDeadBytes = int64(deletedRatio * float64(file.usedBytes))
 	}
 	needsRewrite := !file.isHeld && max(file.usedBytes-file.liveBytes, file.erasedBytes) >= max(maxDeadBytes, e.options.Tuning.MinDeadBytes)
+	needsRewrite = !e.tolerateDeadBytesLocked(file, needsRewrite) && needsRewrite
 	// The rewrite of a damaged file verifies the rest of it. Otherwise a lost index would cost its extent at the next start.
 	if file.isSparse || !needsRewrite && !file.isDamaged.Load() {
 		return

@@ -167,3 +167,27 @@ func TestPurgesFreeSpaceBesideMergeThatDoesNotFit(t *testing.T) {
 	}
 	f.checkAllRows()
 }
+
+func TestHalfDeadSharedFileIsRewrittenOnlyInSmallStore(t *testing.T) {
+	const valueBytes = 100_000
+	for largeCount, expectsRewrite := range map[int]bool{1: true, 40: false} {
+		f := newFixture(t, 0, 4)
+		f.options.Tuning = Tuning{}
+		f.openEngine()
+		makeChange := func(model *partitionModel, valueCount, valueBytes int) modelChange {
+			change := modelChange{model: model, puts: rowMap{}}
+			for index := range valueCount {
+				change.puts[string(append(slices.Clone(model.prefixes[1]), byte(index)))] = f.drawIncompressibleValue(valueBytes)
+			}
+			return change
+		}
+		f.commitChanges(makeChange(f.models[0], 2*largeCount, valueBytes))
+		f.commitChanges(makeChange(f.models[1], 1, valueBytes*11/10), makeChange(f.models[2], 1, valueBytes))
+		f.finishMaintenance()
+		previousBytes := f.engine.GetStatistics().MergedBytes
+		f.commitChanges(modelChange{model: f.models[1], deletes: []string{string(append(slices.Clone(f.models[1].prefixes[1]), 0))}})
+		f.finishMaintenance()
+		testutil.RequireValue(t, "the rewrite of the other partition", f.engine.GetStatistics().MergedBytes-previousBytes >= valueBytes, expectsRewrite)
+		f.checkAllRows()
+	}
+}

@@ -116,7 +116,8 @@ func (w *extentWriter) beginExtent() error {
 			return err
 		}
 		e.mutex.Lock()
-		if target == nil || target.referenceCount == 0 || target.isSparse || target.isDamaged.Load() || target.sizeBytes >= output.maxFileBytes {
+		if target == nil || target.referenceCount == 0 || target.isSparse || target.toleratedBytes > 0 ||
+			target.isDamaged.Load() || target.sizeBytes >= output.maxFileBytes {
 			target = e.newFileLocked()
 		} else {
 			target.referenceCount++
