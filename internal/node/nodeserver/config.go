@@ -48,6 +48,9 @@ const (
 // baseMemoryBytes is the memory of the runtime, the replicas and the connections, which a small budget must leave free.
 const baseMemoryBytes = 48 << 20
 
+// executableBytes is the size of the executable's mapped pages.
+const executableBytes = 32 << 20
+
 // Config configures a node.
 type Config struct {
 	// Name identifies the node across restarts and disk replacements.
@@ -120,7 +123,7 @@ func (c *Config) getStoreBytes() int64 {
 // getAllocatedBytes returns the budget of the heap and the arena. The rest is for the collector's overshoot, and for the
 // mapped pages of the executable. A budget below minAllocatedBytes would keep the collector running.
 func (c *Config) getAllocatedBytes() int64 {
-	const executableBytes, minAllocatedBytes = 32 << 20, 56 << 20
+	const minAllocatedBytes = 56 << 20
 	return max(c.MemoryBytes*7/8-executableBytes, minAllocatedBytes)
 }
 
@@ -128,6 +131,7 @@ func (c *Config) getMemoryBudget() tuning.MemoryBudget {
 	return tuning.MemoryBudget{
 		TotalBytes: c.getAllocatedBytes(),
 		ArenaBytes: c.getStoreBytes(),
+		SpareBytes: max(min(c.MemoryBytes/12, c.MemoryBytes-executableBytes-c.getAllocatedBytes()), 0),
 		// A collection starts well below the heap's limit. On a machine that is short of CPU time, large values allocate
 		// 50 MiB during one.
 		GarbageBytes: c.getSpareBytes() / 5,

@@ -14,6 +14,11 @@ const (
 	minHeapDivisor, limitStepCount = 4, 64
 	// The arena exceeds its limit by up to that over arenaMarginDivisor, for read buffers and gaps.
 	arenaMarginDivisor = 8
+	// Stacks, metadata and partly used spans take about two thirds as much as the live objects of a small heap. A limit below
+	// tightHeapFactor halves of their size is therefore tight.
+	tightHeapFactor = 5
+	// A collection of a tight heap takes up to a tenth of memoryCheckInterval.
+	maxAllocationFactor = 4
 )
 
 // MemoryBudget divides the memory of a process.
@@ -22,6 +27,8 @@ type MemoryBudget struct {
 	TotalBytes int64
 	// ArenaBytes is the part that the arena is expected to take at most.
 	ArenaBytes int64
+	// SpareBytes is a part of the reserve for the collector's overshoot, beyond TotalBytes.
+	SpareBytes int64
 	// GarbageBytes is the garbage at which a collection should start.
 	GarbageBytes int64
 }
@@ -52,6 +59,16 @@ func (b MemoryBudget) selectHeapLimit(residentBytes, liveBytes int64) int64 {
 	return b.computeHeapLimit(max(residentBytes, min(b.ArenaBytes, b.TotalBytes-2*liveBytes)))
 }
 
+// addSpareBytes raises the heap's limit if liveBytes leave little room for garbage. The backlog of a short overload would
+// otherwise keep the collector running, and so prolong itself. allocatedBytes are those since the previous check: the reserve
+// is spare only while they are too few to overshoot.
+func (b MemoryBudget) addSpareBytes(limitBytes, liveBytes, allocatedBytes int64) int64 {
+	if liveBytes*tightHeapFactor/2 <= limitBytes || allocatedBytes > maxAllocationFactor*b.SpareBytes {
+		return limitBytes
+	}
+	return limitBytes + b.SpareBytes
+}
+
 // NewMemoryMonitor returns the function of a timer, which keeps the heap and arena within budget, and returns the free
 // memory of an idle process. The arena of a busy one keeps free pages up to the result of getArenaLimit.
 func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit func() int64) (checkMemory func() (delay time.Duration)) {
@@ -60,7 +77,7 @@ func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit f
 	garbage := garbageLimiter{limitBytes: budget.GarbageBytes, percent: maxGarbagePercent}
 	heapLimit := budget.computeHeapLimit(budget.ArenaBytes)
 	return func() time.Duration {
-		arenaLimit := getArenaLimit()
+		arenaLimit, previousBytes := getArenaLimit(), memory.lastCheck
 		if memory.releaseIfIdle(); memory.idleCheckCount >= longIdleCheckCount {
 			arena.ReleaseMemory(0)
 		} else {
@@ -70,7 +87,8 @@ func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit f
 			collapser.collapsePages(arena)
 		}
 		residentBytes, liveBytes := arena.GetResidentBytes(), readLiveBytes()
-		if limit := budget.withArenaLimit(arenaLimit).selectHeapLimit(residentBytes, liveBytes); limit != heapLimit {
+		limit := budget.withArenaLimit(arenaLimit).selectHeapLimit(residentBytes, liveBytes)
+		if limit = budget.addSpareBytes(limit, liveBytes, int64(memory.lastCheck-previousBytes)); limit != heapLimit {
 			heapLimit = limit
 			debug.SetMemoryLimit(limit)
 		}

@@ -41,3 +41,12 @@ func TestHeapGetsTheMemoryOfTheIndexesItHolds(t *testing.T) {
 	budget := MemoryBudget{TotalBytes: 640 << 20, ArenaBytes: 320 << 20}.withArenaLimit(160 << 20)
 	testutil.RequireValue(t, "the heap's limit in MiB", budget.selectHeapLimit(0, 10<<20)>>20, 460)
 }
+
+func TestTightHeapGetsSpareBytesUnlessItCanOvershoot(t *testing.T) {
+	budget := MemoryBudget{SpareBytes: 14 << 20}
+	for _, test := range []struct{ liveMiB, allocatedMiB, expectedMiB int64 }{{20, 5, 70}, {40, 5, 84}, {40, 500, 70}} {
+		if limitMiB := budget.addSpareBytes(70<<20, test.liveMiB<<20, test.allocatedMiB<<20) >> 20; limitMiB != test.expectedMiB {
+			t.Errorf("the heap's limit for %+v is %d MiB", test, limitMiB)
+		}
+	}
+}
