@@ -176,6 +176,7 @@ func TestHalfDeadSharedFileIsRewrittenOnlyInSmallStore(t *testing.T) {
 		f.openEngine()
 		makeChange := func(model *partitionModel, valueCount, valueBytes int) modelChange {
 			change := modelChange{model: model, puts: rowMap{}}
+			change.ByteCount = valueCount * valueBytes
 			for index := range valueCount {
 				change.puts[string(append(slices.Clone(model.prefixes[1]), byte(index)))] = f.drawIncompressibleValue(valueBytes)
 			}
