@@ -45,7 +45,7 @@ type dataFile struct {
 	holeCount int
 	// erasedBytes is the size of the blocks in those ranges. They stay part of liveBytes while any segment overlaps them.
 	erasedBytes int64
-	// toleratedBytes is the file's part of Engine.files.toleratedBytes.
+	// toleratedBytes is the file's part of Engint.toleratedBytes.
 	toleratedBytes int64
 	// isSparse files get no further extent, and their segments are rewritten.
 	isSparse bool
@@ -213,15 +213,15 @@ func (e *Engine) releaseFileLocked(file *dataFile) {
 const toleratedDivisor, maxToleratedDivisor = 8, 16
 
 // tolerateDeadBytesLocked reports whether the rewrite of file can wait.
-func (e *Engine) tolerateDeadBytesLocked(file *dataFile, needsRewrite bool) (isTolerated bool) {
-	e.files.toleratedBytes -= file.toleratedBytes
+func (t *fileTable) tolerateDeadBytesLocked(file *dataFile, needsRewrite bool, diskBytes int64) (isTolerated bool) {
+	t.toleratedBytes -= file.toleratedBytes
 	file.toleratedBytes = 0
 	deadBytes := file.usedBytes - file.liveBytes
-	isTolerated = needsRewrite && !file.isSparse && len(file.owners) > 1 && e.erasure.files[file.number] == nil && file.erasedBytes == 0 &&
-		file.liveBytes > file.usedBytes/toleratedDivisor && e.files.toleratedBytes+deadBytes <= e.diskBytes/maxToleratedDivisor
+	isTolerated = needsRewrite && !file.isSparse && len(file.owners) > 1 && file.erasedBytes == 0 &&
+		file.liveBytes > file.usedBytes/toleratedDivisor && t.toleratedBytes+deadBytes <= diskBytes/maxToleratedDivisor
 	if isTolerated {
 		file.toleratedBytes = deadBytes
-		e.files.toleratedBytes += deadBytes
+		t.toleratedBytes += deadBytes
 	}
 	return isTolerated
 }
@@ -237,7 +237,9 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 		maxDeadBytes = int64(deletedRatio * float64(file.usedBytes))
 	}
 	needsRewrite := !file.isHeld && max(file.usedBytes-file.liveBytes, file.erasedBytes) >= max(maxDeadBytes, e.options.Tuning.MinDeadBytes)
-	needsRewrite = !e.tolerateDeadBytesLocked(file, needsRewrite) && needsRewrite
+	if e.files.tolerateDeadBytesLocked(file, needsRewrite && e.erasure.files[file.number] == nil, e.diskBytes) {
+		needsRewrite = false
+	}
 	// The rewrite of a damaged file verifies the rest of it. Otherwise a lost index would cost its extent at the next start.
 	if file.isSparse || !needsRewrite && !file.isDamaged.Load() {
 		return
