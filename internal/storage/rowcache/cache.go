@@ -22,6 +22,8 @@ type Cache struct {
 	// lastEpoch is the latest of any partition, so that a partition that is made again finds no earlier record.
 	lastEpoch              uint32
 	rowMisses, rangeMisses missTable
+	// lastLargeRead makes the repeated reads of one event count once.
+	lastLargeRead address
 
 	// Scratch space of the range records.
 	mutations    []partition.Mutation
@@ -81,11 +83,16 @@ func (p *Partition) Get(key []byte) (value []byte, found, isCached bool) {
 	if !p.hasRows {
 		return nil, false, false
 	}
-	_, row := p.findRecord(key, false)
+	at, row := p.findRecord(key, false)
 	if row == nil {
 		return nil, false, false
 	}
-	row.countRead()
+	if len(row) < largeRowBytes {
+		row.countRead()
+	} else if at != p.cache.lastLargeRead {
+		row.countRead()
+		p.cache.lastLargeRead = at
+	}
 	if row.hasFlag(flagAbsent) {
 		return nil, false, true
 	}
@@ -98,7 +105,9 @@ func (p *Partition) AddRow(key, value []byte, found bool) {
 	if _, row := p.findRecord(key, false); row == nil {
 		var flags recordFlags
 		if p.cache.rowMisses.recordMiss(key, p.cache.budget/bytesPerRowMiss) {
-			flags = flagProtected
+			if flags = flagProtected; len(value) >= largeRowBytes {
+				flags = recentMissReadCount * readCountUnit
+			}
 		}
 		p.appendRow(key, value, len(value), flags, !found)
 	}

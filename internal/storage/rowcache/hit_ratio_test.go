@@ -66,3 +66,41 @@ func TestKeysThatAreReadOnceDoNotDisplacePopularOnes(t *testing.T) {
 	}
 	t.Log(getRatio, scanRatio)
 }
+
+// measureMissesOfSteps returns the number of rows that a step misses, among workflows with a state of 1 to 4 KiB and two small
+// rows, and a Zipf exponent of 0.6. A step reads its state three times after the load, and once more after the next step's start.
+func measureMissesOfSteps(workflowCount, stepCount int, budget int64) (missesPerStep float64) {
+	cache := MakeCache(nil)
+	cache.SetBudget(budget)
+	p := cache.MakePartition()
+	random, values := rand.New(rand.NewPCG(1, 2)), make([]byte, 4<<10)
+	low, high := math.Pow(0.5, 0.4), math.Pow(float64(workflowCount), 0.4)
+	var previousKey []byte
+	for step := range stepCount {
+		index := int(math.Pow(low+(high-low)*random.Float64(), 2.5))
+		var key []byte
+		for row, value := range [][]byte{values[:16], values[:32], values[:int(1024*math.Pow(4, float64(index%64)/64))]} {
+			key = append(append(makeItemPrefix(index), "the name of the workflow's type"...), byte(row))
+			if _, _, isCached := p.Get(key); !isCached {
+				if p.AddRow(key, value, true); step >= stepCount/2 {
+					missesPerStep += 2 / float64(stepCount)
+				}
+			}
+			for range row * 3 / 2 {
+				p.Get(key)
+			}
+		}
+		p.Get(previousKey)
+		previousKey = key
+	}
+	return missesPerStep
+}
+
+// Without regard to the size of a row, a step missed 2.6 rows.
+func TestLargeRowsDoNotDisplaceSmallOnes(t *testing.T) {
+	missCount := measureMissesOfSteps(17_000, 200_000, 3500<<10)
+	if missCount > 1.8 {
+		t.Errorf("a step misses %.2f rows, expected at most 1.8", missCount)
+	}
+	t.Log(missCount)
+}

@@ -19,6 +19,10 @@ const (
 	probationDivisor = 16
 	// An eviction keeps a row for one read, and a range, which has the size of tens of rows, for rangeReadCount.
 	rangeReadCount = 8
+	// A hit saves one disk read whatever the row's size, so from largeRowBytes on it takes a further read for each bytesPerRead.
+	largeRowBytes, bytesPerRead = 1 << 10, 512
+	// A large row whose key has missed recently starts in probationQueue too, with recentMissReadCount reads.
+	recentMissReadCount = 2
 )
 
 // address locates a record: the index of its segment, above its offset in units of recordAlignment.
@@ -138,6 +142,8 @@ func (c *recordCache) evictOldest(keepsReferenced bool) {
 		readCount := 1
 		if evicted.hasFlag(flagRange) {
 			readCount = rangeReadCount
+		} else if len(evicted) >= largeRowBytes {
+			readCount = min(1+len(evicted)/bytesPerRead, rangeReadCount)
 		}
 		isKept := keepsReferenced && evicted.getReadCount() >= readCount && !evicted.hasFlag(flagRemoved)
 		c.removeRecord(address(index<<offsetBits | offset/recordAlignment))
