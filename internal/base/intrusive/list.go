@@ -1,7 +1,11 @@
 // Package intrusive has a doubly linked list whose links are embedded in the values, so that no operation allocates.
 package intrusive
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
+)
 
 // Link is the membership of a value in at most one List.
 type Link[T any] struct {
@@ -89,6 +93,15 @@ func (link *Link[T]) IsLinked() bool { return link.owner != nil }
 
 // IsIn reports whether the link is in list.
 func (link *Link[T]) IsIn(list *List[T]) bool { return link.owner == list }
+
+// PrefetchNeighbors prepares the processor's cache for Unlink.
+func (link *Link[T]) PrefetchNeighbors() {
+	for _, neighbor := range [...]*Link[T]{link.previous, link.next} {
+		if neighbor != nil {
+			cpucache.PrefetchValue(neighbor)
+		}
+	}
+}
 
 // Unlink removes the link from its list, if it is in one.
 func (link *Link[T]) Unlink() {

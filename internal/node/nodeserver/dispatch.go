@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -332,8 +333,15 @@ type timeSlice struct {
 
 func (s *timeSlice) executeRequests(runner *shardRunner) {
 	start, earlierLoadCount := runner.node.getMonotonicTime(), len(runner.output.loads)
-	for _, queued := range s.requests {
-		queued.executeOnShard()
+	for group := range slices.Chunk(s.requests, activation.CallGroupSize) {
+		bodies := make([]*wire.Request, 0, activation.CallGroupSize)
+		for _, queued := range group {
+			bodies = append(bodies, queued.request)
+		}
+		runner.shard.Workflows.PrefetchCalls(bodies)
+		for _, queued := range group {
+			queued.executeOnShard()
+		}
 	}
 	clear(s.requests)
 	s.duration, s.loadCount = runner.node.getMonotonicTime()-start, len(runner.output.loads)-earlierLoadCount

@@ -46,7 +46,7 @@ const (
 	// The numbers of keelsonv1.WorkerBatch.Results and keelsonv1.TaskResult.State.
 	resultsField, stateField protowire.Number = 2, 4
 	// maxReusedResults bounds the memory of an idle connection.
-	maxReusedResults = 128
+	maxReusedResults = 256
 )
 
 // batchDecoder reuses the results of its batch, whose states alias their frames.

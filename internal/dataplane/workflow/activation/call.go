@@ -45,8 +45,9 @@ type call struct {
 	options    callOptions
 }
 
-// HandleCall queues request.Call. It returns record.ErrNotLoaded, or the reason why the request is invalid.
-func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responder) error {
+// HandleCall queues request.Call. It returns record.ErrNotLoaded, or the reason why the request is invalid. confirmation is the
+// result of BeginConfirmation for an earlier attempt, or the zero value.
+func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responder, confirmation Confirmation) error {
 	body := request.Call
 	if err := record.ValidateMessage(body.Type, body.Id, body.Method, body.Input); err != nil {
 		return err
@@ -74,6 +75,7 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 	key := record.Key{Type: body.Type, ID: body.Id}
 	if !t.TryReadRequest(key, &added.operation) {
 		t.prefetchDelta(key)
+		t.engine.freeCalls.ReleaseObject(added, maxFreeObjects)
 		return record.ErrNotLoaded
 	}
 	if !t.engine.items.AdmitOperation(t.records.Primary, &added.operation, respond) {
@@ -85,7 +87,9 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 		workflow.Retain()
 		return nil
 	}
+	t.confirmations.offered, t.confirmations.offeredTo = confirmation, workflow
 	workflow.calls.pushCall(added)
+	t.confirmations.offeredTo = nil
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -59,6 +60,7 @@ type Engine struct {
 	runner             *job.Runner
 	idleTimeout        time.Duration
 	maxIdleActivations int
+	instances          instanceIndex
 	// idleInstances is ordered by the time of the last use.
 	idleInstances intrusive.List[*Instance]
 
@@ -143,11 +145,11 @@ func (e *Engine) prefetchTasks(sender *dispatch.Worker, results []*keelsonv1.Tas
 	}
 	var sum uint64
 	for _, t := range tasks {
-		sum += t.number + uint64(len(t.timer.Name)) + uint64(t.messageTime)
+		cpucache.PrefetchValue(t)
 	}
 	for _, t := range tasks {
-		if c := t.call; c != nil {
-			sum += uint64(len(c.method)) + uint64(len(c.operation.RequestID)) + uint64(c.conflictCount)
+		if cpucache.PrefetchValue(t.instance); t.call != nil {
+			cpucache.PrefetchValue(t.call)
 		}
 	}
 	for _, t := range tasks {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -23,6 +24,8 @@ type Instance struct {
 	table *LiveTable
 	pool  *dispatch.Pool
 	state stateCache
+	// hash is the result of hashInstance.
+	hash uint64
 
 	// number and member describe the live activation. They are 0 and nil if there is none.
 	number uint64
@@ -51,7 +54,7 @@ type Instance struct {
 }
 
 func newInstance(table *LiveTable, pool *dispatch.Pool, stored record.Workflow) *Instance {
-	w := &Instance{Workflow: stored, table: table, pool: pool}
+	w := &Instance{Workflow: stored, table: table, pool: pool, hash: hashInstance(table.records.GetID(), stored.Key)}
 	w.calls.workflow, w.inbox.workflow, w.timers.workflow, w.failures.workflow = w, w, w, w
 	w.state.cached.Data = w.state.buffer[:0]
 	w.timers.hasSkipped, w.timers.nextTime = w.Control.HasFailures(), w.Control.MinTimerTime
@@ -101,6 +104,9 @@ func (w *Instance) Retain() {
 	e.idleInstances.PushLink(&w.idleLink, w)
 	if e.idleInstances.GetLength() > e.maxIdleActivations {
 		e.idleInstances.GetFirst().unload()
+		if next := e.idleInstances.GetFirst(); next != nil {
+			cpucache.PrefetchValue(next)
+		}
 	}
 }
 
@@ -287,9 +293,9 @@ func (w *Instance) prepareActivation(next work, mayBalance bool) bool {
 	case w.member == nil:
 		if chosen := w.pool.ChooseMember(w.Key.ID, required); chosen != nil {
 			w.activate(chosen)
-		} else {
-			w.pool.WaitForWorker(&w.waitLink, w)
+			return w.confirmActivation() && w.prepareActivation(next, false)
 		}
+		w.pool.WaitForWorker(&w.waitLink, w)
 	case w.table.uncommittedBytes > MaxUncommittedBytes:
 		w.reservation.Release()
 		w.Partition.AddBarrier(w.suspend())
@@ -301,16 +307,11 @@ func (w *Instance) prepareActivation(next work, mayBalance bool) bool {
 	return false
 }
 
-// activate raises the fence at once, and advances the workflow after a quorum has confirmed the primary.
+// activate raises the fence at once. confirmActivation must follow.
 func (w *Instance) activate(chosen *dispatch.Member) {
 	w.number, w.member = w.table.numbers.takeNumber(w.Partition), chosen
 	chosen.AddLoad(1)
 	w.table.engine.Stats.Activations++
-	if w.table.numbers.isCommitted {
-		w.Partition.Confirm(w.suspend())
-	} else {
-		w.Partition.AddBarrier(w.suspend())
-	}
 }
 
 // fenceActivation ends the live activation, if there is one, and cancels its tasks. A call in progress stays in the queue.

@@ -24,12 +24,12 @@ type LiveTable struct {
 	outboxes *outbox.Sender
 	stuck    *stuck.Tracker
 
-	instances    map[record.Key]*Instance
 	instanceList intrusive.List[*Instance]
 	// stuckInstances have a result of GetStuckReason.
 	stuckInstances intrusive.List[*Instance]
 	lostCalls      lostCalls
 	numbers        numberBlock
+	confirmations  arrivalConfirmations
 	sweep          *timerSweep
 	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
 	uncommittedBytes int
@@ -56,7 +56,10 @@ func (t *LiveTable) StopInstances() {
 }
 
 // FindInstance returns nil if the workflow is not in memory.
-func (t *LiveTable) FindInstance(key record.Key) *Instance { return t.instances[key] }
+func (t *LiveTable) FindInstance(key record.Key) *Instance {
+	isMatch := func(candidate *Instance) bool { return candidate.table == t && candidate.Key == key }
+	return t.engine.instances.findHash(hashInstance(t.records.GetID(), key), isMatch)
+}
 
 // IterateInstances iterates over the workflows in memory.
 func (t *LiveTable) IterateInstances() iter.Seq[*Instance] { return t.instanceList.IterateValues() }
@@ -64,7 +67,7 @@ func (t *LiveTable) IterateInstances() iter.Seq[*Instance] { return t.instanceLi
 // TryReadInstance names the rows of LoadInstance. An event that can unload the instance before it uses it needs
 // record.Partition.TryReadWorkflow instead.
 func (t *LiveTable) TryReadInstance(key record.Key) (isLoaded bool) {
-	return t.instances[key] != nil || t.records.TryReadWorkflow(key)
+	return t.FindInstance(key) != nil || t.records.TryReadWorkflow(key)
 }
 
 // TryReadRequest names the rows with which a request is admitted and finds its workflow.
@@ -75,7 +78,7 @@ func (t *LiveTable) TryReadRequest(key record.Key, operation *kv.Operation) (isL
 
 // prefetchDelta adds a row that the first step needs to the pending load of a workflow.
 func (t *LiveTable) prefetchDelta(key record.Key) {
-	if t.instances[key] == nil {
+	if t.FindInstance(key) == nil {
 		t.records.TryReadRow(t.records.MakeKey(key, record.KindStateDelta), record.SummarizeState)
 	}
 }
@@ -83,25 +86,20 @@ func (t *LiveTable) prefetchDelta(key record.Key) {
 // LoadInstance returns the workflow's instance, after TryReadInstance. The caller must end its use with Advance, Retain or
 // EndInspection.
 func (t *LiveTable) LoadInstance(key record.Key) *Instance {
-	if workflow := t.instances[key]; workflow != nil {
+	if workflow := t.FindInstance(key); workflow != nil {
 		return workflow
 	}
 	pool := t.engine.dispatcher.AcquirePool(t.records, key.GetPoolKey(), false)
 	key.Type = pool.GetKey().Name // All instances share that string.
 	workflow := newInstance(t, pool, t.records.GetWorkflow(key))
-	if t.instances == nil {
-		t.instances = map[record.Key]*Instance{}
-	}
-	t.instances[key] = workflow
+	t.engine.instances.addInstance(workflow)
 	t.instanceList.PushLink(&workflow.tableLink, workflow)
 	return workflow
 }
 
 func (t *LiveTable) removeInstance(workflow *Instance) {
 	workflow.tableLink.Unlink()
-	if delete(t.instances, workflow.Key); len(t.instances) == 0 {
-		t.instances = nil // A map never shrinks.
-	}
+	t.engine.instances.removeInstance(workflow)
 	workflow.pool.Release()
 }
 

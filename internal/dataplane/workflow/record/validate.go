@@ -51,10 +51,20 @@ func ValidateName(field, name string) error {
 		return fmt.Errorf("%s is empty", field)
 	case len(name) > MaxNameBytes:
 		return fmt.Errorf("%s is %d bytes; the limit is %d bytes", field, len(name), MaxNameBytes)
+	case isPrintableASCII(name):
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return fmt.Errorf("%s %q has a control character or is not valid UTF-8", field, name)
 	}
 	return nil
+}
+
+func isPrintableASCII(name string) bool {
+	for index := range len(name) {
+		if name[index] < ' ' || name[index] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // ValidateMessage checks a call or a message.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -28,24 +29,41 @@ const (
 // messages of the request until the response, and their strings and bytes longer. The caller checks that the workflow ID
 // belongs to the partition only for Call and Send.
 func (s *Service) HandleRequest(primary partition.Primary, request *wire.Request, respond partition.Responder) {
+	s.attemptRequest(primary, request, respond, activation.Confirmation{})
+}
+
+// attemptRequest takes the confirmation that an earlier attempt of a call has begun.
+func (s *Service) attemptRequest(primary partition.Primary, request *wire.Request, respond partition.Responder, confirmation activation.Confirmation) {
 	state := s.primaries[primary.GetID()]
 	var err error
 	switch {
 	case request.Call != nil:
-		err = state.Instances.HandleCall(request, respond)
+		err = state.Instances.HandleCall(request, respond, confirmation)
 	case request.Send != nil:
 		err = state.Instances.HandleSend(request, respond)
 	default:
 		err = state.handleInvocation(request, respond)
 	}
-	switch {
-	case err == nil:
-	case errors.Is(err, record.ErrNotLoaded):
-		kv.LoadAndRetry(primary, respond, func() { s.HandleRequest(primary, request, respond) })
-	default:
-		respond(kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+	if err == nil {
+		return
 	}
+	if !errors.Is(err, record.ErrNotLoaded) {
+		respond(kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+		return
+	}
+	if refusal := primary.ShedMisses(); refusal != nil {
+		respond(kv.MakeError(refusal.Code, refusal.Message))
+		return
+	}
+	if body := request.Call; body != nil && confirmation == (activation.Confirmation{}) {
+		confirmation = state.Instances.BeginConfirmation(record.Key{Type: body.Type, ID: body.Id})
+	}
+	begun := confirmation // A closure would move the variable that is assigned to the heap.
+	kv.LoadAndRetry(primary, respond, func() { s.attemptRequest(primary, request, respond, begun) })
 }
+
+// PrefetchCalls is activation.Engine.PrefetchCalls.
+func (s *Service) PrefetchCalls(requests []*wire.Request) { s.activations.PrefetchCalls(requests) }
 
 func (p *primaryState) handleInvocation(request *wire.Request, respond partition.Responder) error {
 	switch method := request.Workflow.GetMethod(); method {
