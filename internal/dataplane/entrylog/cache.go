@@ -10,7 +10,7 @@ const (
 	// The capacity of a reused payload is a multiple of payloadClassBytes.
 	payloadClassBytes = 256
 	// maxFreeEntryBytes bounds the released entries that a Cache keeps.
-	maxFreeEntryBytes = 512 << 10
+	maxFreeEntryBytes = 1 << 20
 	// prefetchedFreeCount is the number of released entries whose cache misses overlap.
 	prefetchedFreeCount = 16
 )

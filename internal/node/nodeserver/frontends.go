@@ -27,7 +27,7 @@ func (n *node) createFrontEnds() {
 		return client.New([]string{n.config.Address}, client.WithTLSConfig(n.config.Security.MakeClientTLS))
 	})
 	n.hub = workerhub.New(workerhub.Config{
-		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
+		Node: n.id, RunOnShards: n.runOnWorkflowServices, PostToShards: n.postToWorkflowServices, Logger: n.logger, Registerer: n.registry,
 		FindTable: n.findTable, CopyLeaves: n.copyLeaves, GetTime: n.coreClock.GetTime,
 		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendDiscoveryRequest: func(to id.Node, request *wire.WorkerDiscoveryRequest) {
@@ -88,6 +88,10 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) workflowc
 
 func (n *node) runOnWorkflowServices(mask uint64, action func(*workflowcore.Service)) {
 	n.enterShards(shardSet(mask), func(runner *shardRunner) { action(runner.shard.Workflows) })
+}
+
+func (n *node) postToWorkflowServices(mask uint64, action func(*workflowcore.Service)) {
+	n.postToShards(shardSet(mask), func(runner *shardRunner) { action(runner.shard.Workflows) })
 }
 
 func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {

@@ -38,6 +38,8 @@ type Config struct {
 	// RunOnShards runs action under the lock of each shard whose index has its bit set in mask, and then performs the
 	// resulting I/O. Bits above the shard count are ignored.
 	RunOnShards func(mask uint64, action func(*workflowcore.Service))
+	// PostToShards is RunOnShards for an action that may run later, so that its I/O is shared with other work.
+	PostToShards func(mask uint64, action func(*workflowcore.Service))
 	// ListNodes returns the nodes of the routing table in ID order.
 	ListNodes func() []*wire.NodeRoute
 	// FindTable returns the table with a name in the routing table, or nil.
@@ -272,7 +274,7 @@ func (h *Hub) runTransfer(transferID uint64, table string, request *wire.Transfe
 	if err != nil {
 		response = &wire.TransferResponse{Error: err.Error()}
 	}
-	h.config.RunOnShards(1<<dispatch.GetShardIndex(transferID), func(service *workflowcore.Service) {
+	h.config.PostToShards(1<<dispatch.GetShardIndex(transferID), func(service *workflowcore.Service) {
 		service.FinishTransfer(transferID, response)
 	})
 }
