@@ -159,7 +159,7 @@ func BenchmarkScale(b *testing.B) {
 				managerTime := c.managerTime
 				c.sendHeartbeats()
 				c.managerTime = managerTime
-				c.measureWork(c.leader.registry.RefreshNodes)
+				c.measureWork(func() { c.leader.registry.RefreshNodes(0) })
 			})
 			c.runBenchmark(b, "takeover", c.startLeader)
 			var snapshot []byte

@@ -194,7 +194,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 
 func (l *Leader) handleTick() {
 	l.nextTick = l.term.Now + view.TickInterval
-	l.registry.RefreshNodes()
+	l.registry.RefreshNodes(l.window.CountUsedSlots())
 	l.registry.CommitHighWaterMarks()
 	l.registry.UpdateDownStores()
 	l.clock.UpdateClock()

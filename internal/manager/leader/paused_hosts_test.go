@@ -138,9 +138,9 @@ func TestFewCallsAreLateWhilePausesMoveBetweenHosts(t *testing.T) {
 	for _, share := range h.lateCallShares {
 		meanShare += share / secondCount
 	}
-	// Each of the about 58 slow periods has to move 10 primaries away and back.
-	if moveCount := h.getStatus().ReconfigurationsTotal - total; meanShare > 0.011 || moveCount > 1300 || h.maxPrimaryCount > 18 {
-		t.Errorf("the share of late calls is %.4f after %d moves, with up to %d primaries on a node; expected at most 0.011, 1300 and 18",
+	// The about 58 slow periods would need 1,160 moves if each emptied its node.
+	if moveCount := h.getStatus().ReconfigurationsTotal - total; meanShare > 0.012 || moveCount > 900 || h.maxPrimaryCount > 16 {
+		t.Errorf("the share of late calls is %.4f after %d moves, with up to %d primaries on a node; expected at most 0.012, 900 and 16",
 			meanShare, moveCount, h.maxPrimaryCount)
 	}
 }

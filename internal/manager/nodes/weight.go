@@ -16,6 +16,9 @@ const (
 	maxComparedPartitionCount = 32
 	// maxSignalAge keeps one report from becoming a verdict when the node's further heartbeats are lost.
 	maxSignalAge = 3 * time.Second
+	// From minBurstAttemptCount reconfigurations in flight on, no weight changes. The signals then show that work, as after a
+	// cold start or in the creation of a table, and moves would add to it.
+	minBurstAttemptCount = 256
 )
 
 // decodeSignals leaves the fields that do not come from the node itself to collectPeerSignals.
@@ -28,14 +31,15 @@ func decodeSignals(heartbeat *wire.Heartbeat, previous weight.Signals) weight.Si
 	}
 }
 
-// RefreshNodes updates the nodes' weights, and the parts of their conditions that depend on the time.
-func (rg *Registry) RefreshNodes() {
+// RefreshNodes updates the nodes' weights, and the parts of their conditions that depend on the time. attemptCount is the
+// number of reconfigurations in flight.
+func (rg *Registry) RefreshNodes(attemptCount int) {
 	// A pause of the leader is no evidence.
 	elapsed := min(rg.term.Now-rg.weightTime, 2*view.TickInterval)
 	rg.weightTime = rg.term.Now
 	rg.collectPeerSignals()
 	for _, n := range rg.nodes.All {
-		if rg.hasSignals(n) {
+		if rg.hasSignals(n) && attemptCount < minBurstAttemptCount {
 			rg.updateWeight(n, elapsed)
 		}
 		rg.nodes.RefreshNode(n)
@@ -57,7 +61,7 @@ func (rg *Registry) collectPeerSignals() {
 	}
 	for _, n := range rg.nodes.All {
 		s, w, delays := &n.Signals, &n.PrimaryWeight, n.ObservedDelays
-		s.HasEndedStall, s.HasZeroWeight, s.MeanDelay = w.HasEndedStall(rg.term.Now), w.IsZero(), w.GetMeanDelay()
+		s.HasEndedStall, s.LostWeight, s.MeanDelay = w.HasEndedStall(rg.term.Now), 1-w.GetValue(), w.GetMeanDelay()
 		if s.Delay, s.HasDelay = 0, len(delays) > 0; s.HasDelay {
 			// A paused observer finds all of its followers late.
 			slices.Sort(delays)
@@ -73,7 +77,7 @@ func (rg *Registry) hasSignals(n *view.Node) bool {
 
 func (rg *Registry) updateWeight(n *view.Node, elapsed time.Duration) {
 	rg.peers = rg.peers[:0]
-	if n.PrimaryWeight.NeedsPeers(n.Signals) {
+	if weight.NeedsPeers(n.Signals) {
 		for _, p := range n.Partitions[:min(len(n.Partitions), maxComparedPartitionCount)] {
 			for _, m := range p.Voters {
 				if peer := rg.nodes.GetNode(m.Node); peer != n && rg.hasSignals(peer) {

@@ -62,6 +62,8 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 	})
 	// A further response can verify the source, or permit a pair without the nodes that have failed.
 	needsAllResponses := unconfirmed != nil || !choice.IsVerified || choice.Wait.NeedsFork || len(p.Task.FailedPairs) > 0
+	// No client waits for a new partition. A voter that the primary's entries reach before its SEAL may be replaced as missing.
+	needsAllResponses = needsAllResponses || a.Reason == view.ReasonCreate
 	// Otherwise the choice is final when the preferred replica is sealed; any other response could only name a later
 	// source.
 	isFinal := primary.Node == a.Preferred && !a.Reason.IsPlanned() && !needsAllResponses

@@ -15,7 +15,8 @@ func withDelay(s Signals, milliseconds int) Signals {
 func TestLateAcknowledgementVerdicts(t *testing.T) {
 	prompt := withDelay(healthy, 5)
 	paused, emptied, recovering, costly := withDelay(healthy, 100), prompt, prompt, withDelay(healthy, 100)
-	paused.QueueDelay, emptied.HasZeroWeight, recovering.MeanDelay, costly.Cost = time.Millisecond, true, time.Second, 2*healthy.Cost
+	paused.QueueDelay, emptied.LostWeight, recovering.MeanDelay, costly.Cost = time.Millisecond, 1, time.Second, 2*healthy.Cost
+	slowProcessor := Signals{HasLoad: true, BusyShare: 0.65, QueueDelay: 2 * time.Millisecond, Cost: healthy.Cost}
 	for name, test := range map[string]struct {
 		own      Signals
 		peers    []Signals
@@ -25,7 +26,10 @@ func TestLateAcknowledgementVerdicts(t *testing.T) {
 	}{
 		"paused":                        {paused, []Signals{prompt}, 2500 * time.Millisecond, 0, CPU},
 		"paused once":                   {paused, []Signals{prompt}, 2 * time.Second, 1, None},
-		"three times as slow":           {withDelay(healthy, 15), []Signals{prompt}, 10 * time.Second, 0, Network},
+		"three times as slow":           {withDelay(healthy, 15), []Signals{prompt}, 41 * time.Second, 0, Network},
+		"three times as slow for 30 s":  {withDelay(healthy, 15), []Signals{prompt}, 30 * time.Second, 1, None},
+		"third slow node of a cell":     {withDelay(healthy, 19), []Signals{emptied, emptied, prompt, prompt, prompt, prompt, prompt}, time.Hour, 1, None},
+		"busy but prompt":               {withDelay(slowProcessor, 9), []Signals{prompt}, time.Hour, 1, None},
 		"twice as slow":                 {withDelay(healthy, 10), []Signals{prompt}, time.Hour, 1, None},
 		"below the minimum":             {withDelay(healthy, 8), []Signals{withDelay(healthy, 0)}, time.Hour, 1, None},
 		"all late":                      {paused, []Signals{paused}, time.Hour, 1, None},
@@ -47,7 +51,7 @@ func TestLateNodeRisesOnlyWhenCloseToPeers(t *testing.T) {
 	var w trackedWeight
 	prompt := withDelay(healthy, 5)
 	for range 3 {
-		w.runFor(5*time.Second, withDelay(healthy, 30), prompt)
+		w.runFor(5*time.Second, withDelay(healthy, 100), prompt)
 		w.runFor(time.Hour, withDelay(healthy, 9), prompt)
 		testutil.RequireValue(t, "the weight just below the tolerated delay", w.GetValue(), 0)
 		w.runFor(2*time.Minute, prompt, prompt)

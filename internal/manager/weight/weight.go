@@ -33,7 +33,8 @@ const (
 	// A reduced weight rises only while the signals are below these factors times those of half of the peers, or below half
 	// of their minimums.
 	calmBusyFactor, calmFactor = 1.1, 2
-	// After a relapse for lack of CPU time, a weight rises only below maxRetryBusyShare, however busy the peers are.
+	// Below maxRetryBusyShare a node has spare time. After a relapse for lack of CPU time, a weight rises only then, however
+	// busy the peers are.
 	maxRetryBusyShare = 0.7
 	// An outlier has a surplus at surplusFactor times the cost of most peers, unless it needs busyFactor times their time
 	// for the same cost.
@@ -77,8 +78,10 @@ type Signals struct {
 	// SyncDuration is 0 if the node has not synced recently. PreviousSyncDuration is that of the heartbeat before.
 	SyncDuration, PreviousSyncDuration time.Duration
 	// These are the results of the node's Weight after its latest update.
-	HasEndedStall, HasZeroWeight bool
-	MeanDelay                    time.Duration
+	HasEndedStall bool
+	// LostWeight is 1 minus the weight.
+	LostWeight float64
+	MeanDelay  time.Duration
 	// Delay is the lower median of the peers' wire.FollowerDelay for the node. HasDelay is true if any reports one.
 	Delay    time.Duration
 	HasDelay bool
@@ -101,7 +104,7 @@ type Weight struct {
 	lateness
 	// reduction is in units of 1/levelCount.
 	reduction, relapseCount int
-	// evidence is the recent time as an outlier, and severeDuration and calmDuration are uninterrupted times.
+	// evidence and calmDuration are the recent times as an outlier and close to the peers. severeDuration is uninterrupted.
 	evidence, severeDuration, calmDuration time.Duration
 	// overloadDuration is the time for which the node has lacked CPU time at the weight 0, with its present replicas.
 	overloadDuration time.Duration
@@ -146,7 +149,7 @@ func (w Weight) IsZero() bool { return w.reduction >= levelCount }
 func (w Weight) IncludesIndex(index uint32) bool { return int(index%levelCount) >= w.reduction }
 
 // IsSuspected reports whether the node has recently been an outlier. It should get no further primary.
-func (w Weight) IsSuspected() bool { return w.evidence > 0 || w.lateDuration >= lateLimit/2 }
+func (w Weight) IsSuspected() bool { return w.evidence > 0 || w.lateDuration >= suspectedLateDuration }
 
 // HasEndedStall reports whether the node has recently had a severe stall of its syncs, and has none now.
 func (w Weight) HasEndedStall(now time.Duration) bool {
@@ -154,8 +157,8 @@ func (w Weight) HasEndedStall(now time.Duration) bool {
 }
 
 // NeedsPeers reports whether the result of Update can depend on its peers.
-func (w Weight) NeedsPeers(own Signals) bool {
-	return max(own.Delay, w.meanDelay) >= minDelay/2 || own.getSyncDuration() >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
+func NeedsPeers(own Signals) bool {
+	return own.Delay >= minDelay/2 || own.getSyncDuration() >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
 		own.BusyShare >= minBusyShare/2 || own.QueueDelay >= minPausedDelay/2
 }
 
@@ -169,28 +172,27 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 	if exceedsMost(peers, func(p Signals) (bool, bool) { return p.HasLoad, p.RetransmissionShare >= minRetransmissionShare/2 }) {
 		w.sharedLossEnd = now + SharedLossDelay
 	}
-	reason := findOutlierReason(own, peers, now < w.sharedLossEnd)
 	toleratedDelay := computeToleratedDelay(peers)
+	if own.HasDelay && own.Delay <= toleratedDelay && own.BusyShare < maxRetryBusyShare {
+		// A slower processor is no fault while the node has spare time and its peers do not wait for it.
+		own.BusyShare, own.QueueDelay = 0, 0
+	}
+	reason := findOutlierReason(own, peers, now < w.sharedLossEnd)
 	w.updateLateness(elapsed, own.Delay, toleratedDelay)
 	// A node that is late because of its requests keeps some, or they would overload one node after the other.
 	isLateByLoad := own.Delay > toleratedDelay && (w.HasSurplus || hasSurplus(own, peers))
 	if reason == None && isLateByLoad {
 		reason = CPU
 	}
-	if reason != None {
-		w.evidence = min(w.evidence+elapsed, VerdictDelay)
-	} else {
-		w.evidence = max(w.evidence-2*elapsed, 0)
-	}
+	w.evidence = min(accumulateDuration(w.evidence, elapsed, reason != None), VerdictDelay)
 	w.severeDuration = extendDuration(w.severeDuration, elapsed, reason == Disk && own.SyncDuration >= severeSyncDuration)
 	isSevere := w.severeDuration > SevereVerdictDelay
 	if isSevere {
 		w.stallMemoryEnd = now + stallMemory
 	}
 	wouldRelapse := w.Reason == CPU && w.relapseCount > 0 && own.BusyShare >= maxRetryBusyShare
-	w.calmDuration = extendDuration(w.calmDuration, elapsed,
-		w.reduction > 0 && !w.IsSuspected() && !wouldRelapse && isCalm(own, peers) &&
-			float64(w.meanDelay) < calmDelayShare*float64(toleratedDelay))
+	w.calmDuration = accumulateDuration(w.calmDuration, elapsed, w.reduction > 0 && !w.IsSuspected() && !wouldRelapse &&
+		float64(own.Delay) < calmDelayShare*float64(toleratedDelay) && isCalm(own, peers))
 	w.HasSurplus = w.HasSurplus && (w.evidence > 0 || w.reduction > 0)
 	w.overloadDuration = extendDuration(w.overloadDuration, elapsed,
 		w.IsZero() && w.Reason == CPU && w.evidence > 0 && own.BusyShare >= minBusyShare)
@@ -232,7 +234,7 @@ func (w *Weight) applyCPUVerdict(now time.Duration, own Signals, peers []Signals
 
 func hasSurplus(own Signals, peers []Signals) bool {
 	return exceedsMost(peers, func(p Signals) (bool, bool) {
-		return p.HasLoad && !p.HasZeroWeight, own.Cost > surplusFactor*p.Cost && busyFactor*own.Cost*p.BusyShare > p.Cost*own.BusyShare
+		return p.HasLoad && p.LostWeight < 1, own.Cost > surplusFactor*p.Cost && busyFactor*own.Cost*p.BusyShare > p.Cost*own.BusyShare
 	})
 }
 
@@ -241,6 +243,14 @@ func (w *Weight) raiseLevel(now time.Duration, own Signals) {
 	if w.reduction--; w.reduction == 0 {
 		w.Reason = None
 	}
+}
+
+// accumulateDuration counts the time in which a condition does not hold twice against the time in which it does.
+func accumulateDuration(duration, elapsed time.Duration, holds bool) time.Duration {
+	if !holds {
+		return max(duration-2*elapsed, 0)
+	}
+	return duration + elapsed
 }
 
 func extendDuration(duration, elapsed time.Duration, continues bool) time.Duration {
@@ -252,6 +262,7 @@ func extendDuration(duration, elapsed time.Duration, continues bool) time.Durati
 
 // lowerLevel never raises the weight. level is in units of 1/levelCount, and negative for a reduced share of replicas.
 func (w *Weight) lowerLevel(level int, reason Reason, now time.Duration, own Signals) {
+	w.calmDuration = 0
 	if levelCount-level <= w.reduction {
 		return
 	}

@@ -22,7 +22,7 @@ type trackedWeight struct {
 }
 
 func (w *trackedWeight) runFor(duration time.Duration, own Signals, peers ...Signals) {
-	if !w.NeedsPeers(own) {
+	if !NeedsPeers(own) {
 		peers = nil
 	}
 	for end := w.now + duration; w.now < end; {

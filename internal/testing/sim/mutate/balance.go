@@ -9,10 +9,10 @@ var _ = registerMutants([]mutant{
 		{"manager/weight/weight.go", "own.BusyShare >= minBusyShare && own.QueueDelay >= minQueueDelay && ", ""},
 	}},
 	{name: "evidence-never-decays", test: "TestBriefSlowdownsMoveNoPrimary", edits: []edit{
-		{"manager/weight/weight.go", "w.evidence = max(w.evidence-2*elapsed, 0)", ""},
+		{"manager/weight/weight.go", "return max(duration-2*elapsed, 0)", "return duration"},
 	}},
 	{name: "weight-rises-without-hysteresis", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
-		{"manager/weight/weight.go", " && isCalm(own, peers) &&", " &&"},
+		{"manager/weight/weight.go", " && isCalm(own, peers))", ")"},
 	}},
 	{name: "busy-node-repeats-failed-rise", test: "TestBusyNodeRepeatsNoFailedRise", testPackage: "manager/weight", edits: []edit{
 		{"manager/weight/weight.go", "w.relapseCount > 0 &&", "false &&"},
