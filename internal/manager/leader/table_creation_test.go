@@ -51,3 +51,16 @@ func TestRebuildCreatesNoPartitionThatMissingStoresMayHold(t *testing.T) {
 		testutil.RequireValue(t, "the count of partitions without voters", c.leader.tables.FindTable("events").VoterlessCount, 4)
 	}
 }
+
+// The primary's entries would reach the slow voter before its SEAL, and the manager could then replace it as missing.
+func TestCreationWaitsForSlowVoter(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	c.dropsCommand = func(n *fakeNode, command *wire.ReplicaCommand) bool {
+		return n == c.nodes[0] && command.Type == wire.CommandType_COMMAND_TYPE_SEAL
+	}
+	c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "events", PartitionCount: 6}, &keelsonv1.CreateTableResponse{})
+	c.runFor(2 * time.Second)
+	testutil.RequireValue(t, "the partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 6)
+	c.runFor(2 * time.Second)
+	testutil.RequireValue(t, "the partitions without a primary after the timeout", c.getStatus().PartitionsWithoutPrimary, 0)
+}

@@ -138,3 +138,37 @@ func makeZeroWeight() weight.Weight {
 	own, peer := weight.Signals{SyncDuration: time.Second}, weight.Signals{SyncDuration: time.Millisecond}
 	return weight.Update(weight.Weight{}, 0, weight.VerdictDelay, own, []weight.Signals{peer})
 }
+
+func TestCreationOfLargeTableChangesNoWeight(t *testing.T) {
+	c := startCluster(t, 3, 3, 3, view.Options{})
+	for _, n := range c.nodes {
+		n.heartbeat.Load = &wire.LoadReport{BusyShare: 0.4}
+	}
+	c.nodes[0].heartbeat.Load = &wire.LoadReport{BusyShare: 1, QueueDelay: int64(time.Second)}
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
+	c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "events", PartitionCount: 300}, &keelsonv1.CreateTableResponse{})
+	c.runFor(weight.VerdictDelay + 1500*time.Millisecond)
+	testutil.RequireValue(t, "the outlier count during the creation", len(c.getStatus().Outliers), 0)
+	c.dropsCommand = nil
+	c.runUntil(time.Minute, "the lasting overload has a verdict", func() bool { return len(c.getStatus().Outliers) == 1 })
+}
+
+func TestBalancingYieldsToEachFailover(t *testing.T) {
+	c := startCluster(t, 5, 5, 50, view.Options{})
+	c.killNodes(c.nodes[0])
+	c.runFor(6 * time.Second)
+	c.killNodes(c.nodes[1])
+	testutil.RequireValue(t, "the pause of balancing", c.leader.work.BalanceTime-c.now, time.Second)
+}
+
+func TestOutlierGetsNoPrimaryBeforeItsVerdict(t *testing.T) {
+	c := startCluster(t, 3, 3, 30, view.Options{})
+	slow := c.nodes[0]
+	c.runUntil(10*time.Second, "the drain is complete", func() bool { return c.drainNode(slow, true).Complete })
+	c.reportSyncDuration(time.Millisecond, c.nodes...)
+	c.reportSyncDuration(50*time.Millisecond, slow)
+	c.runFor(time.Second)
+	c.invokeMethod("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: slow.heartbeat.Name}, &keelsonv1.UndrainNodeResponse{})
+	c.runFor(weight.VerdictDelay / 2)
+	testutil.RequireValue(t, "the primary count", c.leader.nodes.GetNode(slow.getID()).PrimaryCount, 0)
+}

@@ -58,3 +58,14 @@ func TestLateNodeRisesOnlyWhenCloseToPeers(t *testing.T) {
 		testutil.RequireValue(t, "the weight after the recovery", w.GetValue(), 1)
 	}
 }
+
+func TestOccasionalDelaysDoNotPreventRise(t *testing.T) {
+	var w trackedWeight
+	prompt := withDelay(healthy, 5)
+	w.runFor(5*time.Second, withDelay(healthy, 100), prompt)
+	for range 15 {
+		w.runFor(9*time.Second, prompt, prompt)
+		w.runFor(time.Second, withDelay(healthy, 15), prompt)
+	}
+	testutil.RequireValue(t, "the weight", w.GetValue(), 1)
+}

@@ -115,7 +115,6 @@ func TestPrimariesLeaveLossyNodeAndReturn(t *testing.T) {
 		model.lossyNode = lossy
 		s.runFor(reactionTimeout)
 		s.requirePrimaryCount(lossy, 0, 0)
-		// A new leader knows no weight.
 		s.managers[0].restartAfter(time.Millisecond, false)
 		s.requireNoMove(time.Minute)
 		s.stopNodes(s.nodes[1])

@@ -20,7 +20,7 @@ var _ = registerMutants([]mutant{
 	{name: "balancing-ignores-weight", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
 		{"manager/placement/balance.go", "n.PrimaryCount, n.PrimaryWeight.GetValue()", "n.PrimaryCount, 1"},
 	}},
-	{name: "new-leader-refills-outlier", test: "TestPrimariesLeaveLossyNodeAndReturn", edits: []edit{
+	{name: "balancing-refills-outlier", test: "TestOutlierGetsNoPrimaryBeforeItsVerdict", testPackage: "manager/leader", edits: []edit{
 		{"manager/placement/balance.go", " && !target.PrimaryWeight.IsSuspected()", ""},
 	}},
 	{name: "new-leader-forgets-weights", test: "TestPrimariesLeavePausedHostsAndStay", testPackage: "manager/leader", edits: []edit{
@@ -34,6 +34,15 @@ var _ = registerMutants([]mutant{
 	}},
 	{name: "upgrade-ignores-cells", test: "TestUpgradeFillsItsLastBatches", testPackage: "manager/leader", edits: []edit{
 		{"manager/admin/upgrade_plan.go", "counts[peer.ID]++", "counts[peer.ID] = 0"},
+	}},
+	{name: "weight-changes-during-creation", test: "TestCreationOfLargeTableChangesNoWeight", testPackage: "manager/leader", edits: []edit{
+		{"manager/nodes/weight.go", " && attemptCount < minBurstAttemptCount", ""},
+	}},
+	{name: "creation-awaits-only-quorum", test: "TestCreationWaitsForSlowVoter", testPackage: "manager/leader", edits: []edit{
+		{"manager/reconfigure/promote.go", "needsAllResponses || a.Reason == view.ReasonCreate", "needsAllResponses || false"},
+	}},
+	{name: "lost-weight-is-unbounded", test: "TestLateAcknowledgementVerdicts", testPackage: "manager/weight", edits: []edit{
+		{"manager/weight/lateness.go", "lostWeight += p.LostWeight", ""},
 	}},
 	{name: "lossy-node-keeps-primaries", focus: "balance", edits: []edit{
 		{"manager/scheduler/maintain.go", "c.IsSlow && (p.HasQuorum(isFast)", "false && (p.HasQuorum(isFast)"},
