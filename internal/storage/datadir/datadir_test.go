@@ -210,3 +210,11 @@ func TestStartRemovesProbeOfCrashedProcess(t *testing.T) {
 		t.Fatalf("the result of stat for %s is %v, expected no such directory", probePath, err)
 	}
 }
+
+func TestLargeReserveShrinksInSteps(t *testing.T) {
+	const heldBytes, reserveBytes = 512 << 20, 1 << 30
+	var monitor SpaceMonitor
+	if targetBytes := monitor.computeHeldBytes(heldBytes, 8*reserveBytes, reserveBytes, 0); targetBytes != heldBytes-maxReleaseBytes {
+		t.Errorf("the reserve file shrinks from %d to %d bytes, expected by %d", heldBytes, targetBytes, maxReleaseBytes)
+	}
+}

@@ -11,6 +11,8 @@ const (
 	reserveName = ballastName + "-reserve"
 	// The file grows in steps of reserveStepBytes, and shrinks only when it has twice the needed size.
 	reserveStepBytes = 4 << 20
+	// maxReleaseBytes bounds one truncation unless the disk is full. tmpfs needs 0.4 ms of CPU time for each MiB, in one call.
+	maxReleaseBytes = 4 * reserveStepBytes
 )
 
 func (m *SpaceMonitor) getReservePath() string { return filepath.Join(m.directory, reserveName) }
@@ -34,7 +36,7 @@ func (m *SpaceMonitor) computeHeldBytes(heldBytes, availableBytes, reserveBytes,
 	case neededBytes < heldBytes && heldBytes < 2*neededBytes:
 		return heldBytes
 	default:
-		return neededBytes
+		return max(neededBytes, heldBytes-min(heldBytes, maxReleaseBytes))
 	}
 }
 

@@ -18,11 +18,28 @@ func openDirectWriter(buffered *os.File) (*os.File, error) {
 }
 
 func (f *systemFile) Allocate(size int64) error {
-	err := f.callWithRetry("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	err := f.callWithRetry("fallocate", func(descriptor int) error {
+		var status unix.Stat_t
+		if err := unix.Fstat(descriptor, &status); err != nil {
+			return err
+		}
+		offset := findAllocationOffset(&status, size)
+		return unix.Fallocate(descriptor, 0, offset, size-offset)
+	})
 	if errors.Is(err, unix.EOPNOTSUPP) {
 		return f.appendZeroes(size)
 	}
 	return err
+}
+
+// findAllocationOffset skips the blocks that a growing file already has, unless it is sparse, as a copy can be. tmpfs visits
+// each page of the range, which takes 35 to 120 ms for 1 GiB.
+func findAllocationOffset(status *unix.Stat_t, size int64) int64 {
+	const statBlockBytes = 512
+	if status.Size >= size || status.Blocks*statBlockBytes < status.Size {
+		return 0
+	}
+	return status.Size
 }
 
 func (f *systemFile) Sync() error { return f.callWithRetry("fdatasync", unix.Fdatasync) }
