@@ -70,11 +70,12 @@ type Pacer struct {
 	getCPUTime func() time.Duration
 	// sampleCores returns the utilization of the process's cores since its last call, by any process or the kernel.
 	sampleCores func(coreCount int) float64
+	quota       quotaMeter
 
 	window paceSample
 	// previousRate is the request rate of the last window, in requests per paceWindow.
 	previousRate float64
-	// processUtilization is a moving average, and coreUtilization the last result of sampleCores.
+	// processUtilization is a moving average, relative to the CPU quota if there is one, and coreUtilization the last result of sampleCores.
 	processUtilization, coreUtilization float64
 	// cycleUtilization is the moving average of the cycles' part of the cores.
 	cycleUtilization float64
@@ -156,7 +157,9 @@ func (p *Pacer) IsPaced() bool { return p.isPaced }
 func (p *Pacer) HasPauseCredit() bool { return p.pauseCredit > 0 }
 
 // GetBusyCoreCount returns the number of whole cores that the process has recently used.
-func (p *Pacer) GetBusyCoreCount() int { return int(p.processUtilization * float64(p.coreCount)) }
+func (p *Pacer) GetBusyCoreCount() int {
+	return int(p.processUtilization * p.quota.limitCores(p.coreCount))
+}
 
 // GetInterval returns the least time from the start of one cycle to the next. now is the time of the latest poll, up to
 // which the requests have been counted. It samples on demand, so an idle node has no timer for it.
@@ -170,7 +173,7 @@ func (p *Pacer) GetInterval(now time.Time) time.Duration {
 // GetHelpDelay returns the time after which a cycle that has work left wakes another thread. The short delay doubles the
 // CPU time of a request, so it is only for callers that wait for one saturated thread beside idle cores.
 func (p *Pacer) GetHelpDelay() time.Duration {
-	coreCount := float64(p.coreCount)
+	coreCount := p.quota.limitCores(p.coreCount)
 	if !p.isPaced && p.window.interval == 0 && p.processUtilization*coreCount >= minBusyCores &&
 		(1-max(p.processUtilization, p.coreUtilization))*coreCount >= minIdleCores {
 		return shortHelpDelay
@@ -194,6 +197,7 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	if canBatch && index%coreSampleWindows == 0 {
 		// On a tunnelled network, the packets take several times the CPU time of the process.
 		p.coreUtilization = p.sampleCores(p.coreCount)
+		p.quota.refreshQuota(now)
 	}
 	utilization := min(max(p.processUtilization, min(p.coreUtilization, maxNetworkFactor*p.processUtilization)), 1)
 	if ended.isTrial {
@@ -228,7 +232,7 @@ func (p *Pacer) updatePause(wasBehind bool, elapsed time.Duration) {
 
 func (p *Pacer) recordCPUTime(now time.Time, cpuTime, cycleTime, elapsed time.Duration) {
 	weight := min(float64(elapsed)/float64(4*paceWindow), 1)
-	p.processUtilization += weight * (float64(cpuTime)/float64(elapsed)/float64(p.coreCount) - p.processUtilization)
+	p.processUtilization += weight * (float64(cpuTime)/float64(elapsed)/p.quota.limitCores(p.coreCount) - p.processUtilization)
 	p.cycleUtilization += weight * (float64(cycleTime)/float64(elapsed)/float64(p.coreCount) - p.cycleUtilization)
 	wasBusy := now.UnixNano() < p.busyDeadline.Load()
 	if p.processUtilization > busyUtilization || wasBusy && p.processUtilization > busyUtilization/2 {
@@ -302,5 +306,5 @@ func (p *Pacer) GetBackgroundCores() float64 {
 	if p.isPaused.Load() {
 		share = pausedBackgroundShare
 	}
-	return float64(share) / 1000 * float64(p.coreCount)
+	return float64(share) / 1000 * p.quota.limitCores(p.coreCount)
 }
