@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -263,7 +264,7 @@ func (r *checkedRead) compareResult(rows []memstore.Row, covered keys.Range, has
 			expected = expected[:1]
 		}
 		if !garbled.Contains(row.Key) && !slices.ContainsFunc(expected, func(value []byte) bool {
-			if row.Value == nil && r.query.HidesRow(row.Key, value) {
+			if row.Value == nil && isItemDue(row.Key, value, r.query.HiddenTime) {
 				return true
 			}
 			return (value == nil) == (row.Value == nil) &&
@@ -273,6 +274,15 @@ func (r *checkedRead) compareResult(rows []memstore.Row, covered keys.Range, has
 		}
 	}
 	return nil
+}
+
+// isItemDue decodes the header itself, so that it is independent of partition.Query.HidesRow.
+func isItemDue(key, value []byte, hiddenTime id.Time) bool {
+	const flag = 1 << 63
+	if kind := findKind(key); kind != keys.KindItem && kind != keys.KindHistory || len(value) < 16 || binary.BigEndian.Uint64(value)&flag == 0 {
+		return false
+	}
+	return hiddenTime != 0 && id.Time(binary.BigEndian.Uint64(value[8:])&^flag) <= hiddenTime
 }
 
 func (r *checkedRead) GetCopiedBytes() int { return r.read.(partition.SteppedRead).GetCopiedBytes() }
