@@ -32,6 +32,7 @@ type peer struct {
 	contactUntil   time.Duration
 	warnings       []string
 	zone           string
+	certificate    *wire.ServerCertificate
 	// maxClusterVersion is the highest version that the process at address supports.
 	maxClusterVersion id.ClusterVersion
 	// status answers a request of this incarnation that was sent after changeTime. It therefore comes from the current
@@ -109,7 +110,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.group = cmp.Or(message.Group, from.group)
 	from.nodesReachable = message.NodesReachable
 	from.contactUntil = now + reachableTimeout
-	from.warnings, from.zone = message.Warnings, message.Zone
+	from.warnings, from.zone, from.certificate = message.Warnings, message.Zone, message.Certificate
 	from.maxClusterVersion = id.ClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.log.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)

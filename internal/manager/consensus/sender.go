@@ -19,12 +19,14 @@ type sender struct {
 	election *election
 	// warnings is the latest argument of SetWarnings.
 	warnings []string
+	// certificate is that of SetCertificate.
+	certificate *wire.ServerCertificate
 }
 
 func (s *sender) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
 		Address: s.config.Address, MemberId: s.id, Group: s.group, HighWaterMarks: s.log.listHighWaterMarks(),
-		NodesReachable: s.election.nodesReachable, Warnings: s.warnings, Zone: s.config.Zone,
+		NodesReachable: s.election.nodesReachable, Warnings: s.warnings, Certificate: s.certificate, Zone: s.config.Zone,
 		ClusterVersion: uint32(s.GetClusterVersion()), MaxClusterVersion: uint32(id.NewestClusterVersion),
 	}
 	if status := s.raft.BasicStatus(); status.RaftState == raft.StateLeader {

@@ -77,6 +77,11 @@ func (l *Leader) RaiseClusterVersion(version id.ClusterVersion) {
 	l.term.ProposeClusterVersion(version)
 }
 
+// SetMemberCertificates takes one element for each manager member, which is nil if its certificate is unknown.
+func (l *Leader) SetMemberCertificates(certificates []*wire.ServerCertificate) {
+	l.publisher.MemberCertificates = certificates
+}
+
 // ListNodesBelow returns the names of the running nodes that do not support version. isKnown is false until each
 // running node has sent a heartbeat to this Leader.
 func (l *Leader) ListNodesBelow(version id.ClusterVersion) (names []string, isKnown bool) {

@@ -116,6 +116,7 @@ func (m *Member) flushLeader() time.Duration {
 	m.replaceLostRelays(term)
 	if m.now >= term.announceAt {
 		term.announceAt = m.now + announceInterval
+		term.leader.SetMemberCertificates(m.consensus.ListCertificates())
 		maps.DeleteFunc(term.proxies, func(_ uint64, route proxyRoute) bool { return m.now >= route.until })
 		maps.DeleteFunc(term.paddedUntil, func(_ id.Node, until time.Duration) bool { return m.now >= until })
 		for _, node := range m.getNodes().sorted {

@@ -99,6 +99,10 @@ func (l *eventLoop) runStep(next event) time.Duration {
 		l.readinessAt = start + readinessInterval
 		l.checkReadiness()
 		l.member.GetConsensus().SetWarnings(l.config.Security.ListWarnings())
+		l.member.GetConsensus().SetCertificate(l.config.Security.DescribeCertificate())
+		if state := l.member.GetState(); state != nil && state.StoreList != nil {
+			l.config.Security.SetRefusedKeys(state.StoreList.Published.GetRefusedKeyHashes())
+		}
 	}
 	return deadline
 }

@@ -85,11 +85,16 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	if isZoneChanged {
 		r.Zone = heartbeat.Zone
 	}
+	isCertificateChanged := rg.term.State.GetClusterVersion() >= id.ClusterVersion6 &&
+		(r.Certificate.GetKeyHash() != heartbeat.Certificate.GetKeyHash() || r.Certificate.GetNameHash() != heartbeat.Certificate.GetNameHash())
+	if isCertificateChanged {
+		r.Certificate = heartbeat.Certificate
+	}
 	if !isNewProcess {
 		for _, c := range n.Claims {
 			c.RegisteredHeartbeatCount++
 		}
-		if isHistoryChanged || isZoneChanged {
+		if isHistoryChanged || isZoneChanged || isCertificateChanged {
 			rg.nodes.WriteNode(n)
 		}
 		rg.nodes.RefreshNode(n)

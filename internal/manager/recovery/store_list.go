@@ -40,6 +40,8 @@ type Publisher struct {
 	committed *wire.StoreListVersion
 	// MissingStores is as in wire.StoreList. It is replaced and never modified.
 	MissingStores []*wire.ListedStore
+	// MemberCertificates is empty until the Leader has been told them. An unknown one is nil.
+	MemberCertificates []*wire.ServerCertificate
 	// comparedInputs and compareTime describe the last comparison of published with the records.
 	comparedInputs storeListInputs
 	compareTime    time.Duration
@@ -156,6 +158,7 @@ func (pb *Publisher) buildStoreList(previous *view.IndexedList, quorumSets []*wi
 	}
 	list.IncompleteTables = pb.listIncompleteTables(list)
 	list.LatestRestores = pb.listLatestRestores(previous)
+	list.RefusedKeyHashes = pb.listRefusedKeys(previous.GetList().GetRefusedKeyHashes())
 	for _, tableID := range slices.Sorted(maps.Keys(pb.tables.Dropped)) {
 		// A table keeps its name until its drop has fenced it.
 		if drop := pb.dropper.FindDropByID(tableID); drop != nil {

@@ -79,6 +79,8 @@ type Diagnostics struct {
 	// Quarantined lists the files that the store has set aside.
 	Quarantined     []*wire.QuarantinedData
 	SplitCandidates []*wire.SplitCandidate
+	// Certificate is nil without TLS.
+	Certificate *wire.ServerCertificate
 }
 
 // Host performs an Agent's effects. No method calls the Agent before it returns. Messages are not modified later.

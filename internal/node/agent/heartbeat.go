@@ -181,7 +181,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.CleanStop = a.cleanStop.message
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
-	heartbeat.Quarantined = diagnostics.Quarantined
+	heartbeat.Quarantined, heartbeat.Certificate = diagnostics.Quarantined, diagnostics.Certificate
 	heartbeat.SyncDuration, heartbeat.Load, heartbeat.FollowerDelays = int64(health.SyncDuration), diagnostics.Load, diagnostics.FollowerDelays
 	heartbeat.HasSuffixes = health.HasSuffixes
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())

@@ -31,7 +31,8 @@ func (h agentHost) GetDiagnostics() agent.Diagnostics {
 	problems := h.driver.ListProblems()
 	h.addDamageProblems(&problems)
 	return agent.Diagnostics{
-		Problems: problems, Traffic: h.driver.GetTraffic(), Load: h.driver.GetLoad(), Quarantined: h.listQuarantinedFiles(),
+		Certificate: h.driver.DescribeCertificate(),
+		Problems:    problems, Traffic: h.driver.GetTraffic(), Load: h.driver.GetLoad(), Quarantined: h.listQuarantinedFiles(),
 		SplitCandidates: h.splitMeter.listCandidates(), FollowerDelays: h.appendDelays.listFollowerDelays(h.driver.GetTime()),
 	}
 }

@@ -71,8 +71,11 @@ type Driver interface {
 	SendToManager(address string, message *wire.ControlMessage)
 	SetNodeAddress(node id.Node, address string)
 	GetLinkState(node id.Node) liveness.LinkState
-	// ListProblems, GetTraffic and GetLoad return the driver's part of agent.Diagnostics.
+	// SetRefusedKeys takes wire.StoreList.RefusedKeyHashes. It is goroutine-safe.
+	SetRefusedKeys(keyHashes []uint64)
+	// ListProblems, DescribeCertificate, GetTraffic and GetLoad return the driver's part of agent.Diagnostics.
 	ListProblems() problem.List
+	DescribeCertificate() *wire.ServerCertificate
 	GetTraffic() *wire.TrafficReport
 	GetLoad() *wire.LoadReport
 

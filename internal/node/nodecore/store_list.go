@@ -13,11 +13,13 @@ func (n *Node) readStoreList() (list *wire.StoreList, isDamaged bool) {
 	if err != nil {
 		n.logger.Error("the store list is unreadable", "error", err)
 	}
+	n.driver.SetRefusedKeys(list.GetRefusedKeyHashes())
 	return list, err != nil
 }
 
 // SaveStoreList does not stop the node after an error, such as a full disk. The list then stays unacknowledged.
 func (h agentHost) SaveStoreList(list *wire.StoreList) {
+	h.driver.SetRefusedKeys(list.RefusedKeyHashes)
 	if h.control.taskCount.Load() >= maxControlTaskCount/2 {
 		return
 	}

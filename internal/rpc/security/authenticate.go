@@ -22,7 +22,7 @@ func (c *Config) Authenticate(state *tls.ConnectionState, token string) (*Identi
 	case state == nil:
 		return nil, fmt.Errorf("%w: TLS is required", ErrUnauthenticated)
 	case len(state.VerifiedChains) != 0:
-		return c.getCredentials().authenticateCertificate(state.VerifiedChains[0])
+		return c.authenticateChain(state.VerifiedChains[0])
 	case token != "":
 		return c.getCredentials().tokens.authenticateDigest(hashToken(token))
 	}
@@ -41,6 +41,13 @@ func RecheckChain(authorities *x509.CertPool, chain []*x509.Certificate) error {
 		return fmt.Errorf("the authority of certificate %q is no longer trusted", chain[0].Subject.CommonName)
 	}
 	return nil
+}
+
+func (c *Config) authenticateChain(chain []*x509.Certificate) (*Identity, error) {
+	if err := c.checkKey(chain[0]); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+	}
+	return c.getCredentials().authenticateCertificate(chain)
 }
 
 func (c *credentials) authenticateCertificate(chain []*x509.Certificate) (*Identity, error) {
@@ -62,7 +69,7 @@ func (c *credentials) authenticateCertificate(chain []*x509.Certificate) (*Ident
 	return &Identity{Name: name, Grants: grants, chain: chain}, nil
 }
 
-// WatchIdentity calls revoke once if the credential of identity expires, loses its authority, or is removed from or
+// WatchIdentity calls revoke once if the credential of identity expires, loses its authority or its node, or is removed from or
 // changed in the tokens file. A long-lived connection uses it to close itself. stop ends the watch.
 func (c *Config) WatchIdentity(identity *Identity, revoke func(reason error)) (stop func()) {
 	if c == nil || identity == nil {
@@ -95,7 +102,7 @@ func (c *Config) WatchIdentity(identity *Identity, revoke func(reason error)) (s
 
 func (c *Config) recheckIdentity(identity *Identity) error {
 	if identity.chain != nil {
-		_, err := c.getCredentials().authenticateCertificate(identity.chain)
+		_, err := c.authenticateChain(identity.chain)
 		return err
 	}
 	current, err := c.getCredentials().tokens.authenticateDigest(identity.tokenDigest)

@@ -28,6 +28,8 @@ type Config struct {
 	// host, unless it is empty, is a name that a reloaded certificate must have.
 	host    string
 	current atomic.Pointer[credentials]
+	// refusedKeyHashes is the argument of SetRefusedKeys.
+	refusedKeyHashes atomic.Pointer[[]uint64]
 
 	mutex       sync.Mutex
 	checkTime   time.Time

@@ -101,7 +101,7 @@ func (c *Config) updateCredentials(previous *credentials) *credentials {
 		pair, err := parseKeyPair(c.contents.certificate, c.contents.key)
 		renewed := &credentials{authorities: next.authorities, certificates: []tls.Certificate{pair}}
 		if err == nil && c.isServer && !slices.EqualFunc(pair.Certificate, previous.certificates[0].Certificate, bytes.Equal) {
-			err = cmp.Or(renewed.checkServerCertificate(), renewed.checkHost(c.host))
+			err = cmp.Or(renewed.checkServerCertificate(), renewed.checkHost(c.host), c.checkKey(pair.Leaf))
 		}
 		if next.hasRefusedPair = err != nil; next.hasRefusedPair {
 			addWarning("The previous certificate stays in use instead of that in "+c.files.CertFile, err)

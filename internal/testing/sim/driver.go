@@ -20,11 +20,14 @@ type nodeDriver struct{ *node }
 // taskQueue holds the tasks of one nodecore.Queue. The first one is running.
 type taskQueue []func() error
 
-func (d nodeDriver) GetWallTime() id.Time            { return d.getWallTime() }
-func (d nodeDriver) GetTime() time.Duration          { return d.process.getTime() }
-func (d nodeDriver) StopNode(cause error)            { d.stopOnError(cause) }
-func (d nodeDriver) FailProcess(cause error)         { d.stopOnError(cause) }
-func (d nodeDriver) RequestSync()                    { d.requestSync() }
+func (d nodeDriver) GetWallTime() id.Time                         { return d.getWallTime() }
+func (d nodeDriver) GetTime() time.Duration                       { return d.process.getTime() }
+func (d nodeDriver) StopNode(cause error)                         { d.stopOnError(cause) }
+func (d nodeDriver) FailProcess(cause error)                      { d.stopOnError(cause) }
+func (d nodeDriver) RequestSync()                                 { d.requestSync() }
+func (d nodeDriver) DescribeCertificate() *wire.ServerCertificate { return nil }
+func (d nodeDriver) SetRefusedKeys([]uint64)                      {}
+
 func (d nodeDriver) ListProblems() problem.List      { return nil }
 func (d nodeDriver) GetTraffic() *wire.TrafficReport { return nil }
 

@@ -488,9 +488,11 @@ type ConsensusMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Conditions on the sender that the status should show, one sentence each.
 	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Address  string   `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Zone     string   `protobuf:"bytes,110,opt,name=zone,proto3" json:"zone,omitempty"`
-	MemberId uint64   `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// Unset without TLS.
+	Certificate *ServerCertificate `protobuf:"bytes,61,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Address     string             `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Zone        string             `protobuf:"bytes,110,opt,name=zone,proto3" json:"zone,omitempty"`
+	MemberId    uint64             `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// Unset if the sender's disk holds no snapshot.
 	Group *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	// Includes the sender's own durable position.
@@ -546,6 +548,13 @@ func (*ConsensusMessage) Descriptor() ([]byte, []int) {
 func (x *ConsensusMessage) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetCertificate() *ServerCertificate {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -864,7 +873,7 @@ var File_keelson_wire_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/consensus.proto\x12\x0fkeelson.wire.v1\"]\n" +
+	"\x1fkeelson/wire/v1/consensus.proto\x12\x0fkeelson.wire.v1\x1a keelson/wire/v1/store_list.proto\"]\n" +
 	"\rHighWaterMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12 \n" +
@@ -903,9 +912,10 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb7\x05\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xfd\x05\n" +
 	"\x10ConsensusMessage\x12\x1a\n" +
-	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x18\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12D\n" +
+	"\vcertificate\x18= \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18n \x01(\tR\x04zone\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12,\n" +
@@ -969,6 +979,7 @@ var file_keelson_wire_v1_consensus_proto_goTypes = []any{
 	(*ProxiedControl)(nil),    // 8: keelson.wire.v1.ProxiedControl
 	(*StatusRequest)(nil),     // 9: keelson.wire.v1.StatusRequest
 	(*MemberStatus)(nil),      // 10: keelson.wire.v1.MemberStatus
+	(*ServerCertificate)(nil), // 11: keelson.wire.v1.ServerCertificate
 }
 var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.Membership.slots:type_name -> keelson.wire.v1.ManagerSlot
@@ -976,20 +987,21 @@ var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	2,  // 2: keelson.wire.v1.ConsensusSnapshot.membership:type_name -> keelson.wire.v1.Membership
 	0,  // 3: keelson.wire.v1.ConsensusRecord.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
 	0,  // 4: keelson.wire.v1.ConsensusRecord.incarnations:type_name -> keelson.wire.v1.HighWaterMark
-	1,  // 5: keelson.wire.v1.ConsensusMessage.group:type_name -> keelson.wire.v1.Group
-	0,  // 6: keelson.wire.v1.ConsensusMessage.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
-	6,  // 7: keelson.wire.v1.ConsensusMessage.raft:type_name -> keelson.wire.v1.Fragment
-	9,  // 8: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
-	10, // 9: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
-	8,  // 10: keelson.wire.v1.ConsensusMessage.proxied_control:type_name -> keelson.wire.v1.ProxiedControl
-	9,  // 11: keelson.wire.v1.MemberStatus.request:type_name -> keelson.wire.v1.StatusRequest
-	2,  // 12: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
-	1,  // 13: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 5: keelson.wire.v1.ConsensusMessage.certificate:type_name -> keelson.wire.v1.ServerCertificate
+	1,  // 6: keelson.wire.v1.ConsensusMessage.group:type_name -> keelson.wire.v1.Group
+	0,  // 7: keelson.wire.v1.ConsensusMessage.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
+	6,  // 8: keelson.wire.v1.ConsensusMessage.raft:type_name -> keelson.wire.v1.Fragment
+	9,  // 9: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
+	10, // 10: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
+	8,  // 11: keelson.wire.v1.ConsensusMessage.proxied_control:type_name -> keelson.wire.v1.ProxiedControl
+	9,  // 12: keelson.wire.v1.MemberStatus.request:type_name -> keelson.wire.v1.StatusRequest
+	2,  // 13: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
+	1,  // 14: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_consensus_proto_init() }
@@ -997,6 +1009,7 @@ func file_keelson_wire_v1_consensus_proto_init() {
 	if File_keelson_wire_v1_consensus_proto != nil {
 		return
 	}
+	file_keelson_wire_v1_store_list_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -141,6 +141,8 @@ type Heartbeat struct {
 	HasSuffixes bool `protobuf:"varint,156,opt,name=has_suffixes,json=hasSuffixes,proto3" json:"has_suffixes,omitempty"`
 	// The list in the node's directory; empty if it has none.
 	StoreListVersion *StoreListVersion `protobuf:"bytes,30,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
+	// Unset without TLS.
+	Certificate *ServerCertificate `protobuf:"bytes,31,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The nanoseconds for which this process has been in contact with any manager member.
 	ManagerContactDuration int64 `protobuf:"varint,70,opt,name=manager_contact_duration,json=managerContactDuration,proto3" json:"manager_contact_duration,omitempty"`
 	// The nanoseconds of the shortest of the latest WAL syncs, or 0 if there were too few recently.
@@ -445,6 +447,13 @@ func (x *Heartbeat) GetHasSuffixes() bool {
 func (x *Heartbeat) GetStoreListVersion() *StoreListVersion {
 	if x != nil {
 		return x.StoreListVersion
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetCertificate() *ServerCertificate {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -1498,7 +1507,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xbd\x0f\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\x83\x10\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1541,7 +1550,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"clean_stop\x18: \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12B\n" +
 	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\x12\"\n" +
 	"\fhas_suffixes\x18\x9c\x01 \x01(\bR\vhasSuffixes\x12O\n" +
-	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x128\n" +
+	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x12D\n" +
+	"\vcertificate\x18\x1f \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x128\n" +
 	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12$\n" +
 	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\x120\n" +
 	"\x04load\x18\xa0\x01 \x01(\v2\x1b.keelson.wire.v1.LoadReportR\x04load\x12H\n" +
@@ -1680,8 +1690,9 @@ var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(*QuarantinedData)(nil),   // 13: keelson.wire.v1.QuarantinedData
 	(*ClockSample)(nil),       // 14: keelson.wire.v1.ClockSample
 	(*StoreListVersion)(nil),  // 15: keelson.wire.v1.StoreListVersion
-	(*ClusterTime)(nil),       // 16: keelson.wire.v1.ClusterTime
-	(*LeaderClock)(nil),       // 17: keelson.wire.v1.LeaderClock
+	(*ServerCertificate)(nil), // 16: keelson.wire.v1.ServerCertificate
+	(*ClusterTime)(nil),       // 17: keelson.wire.v1.ClusterTime
+	(*LeaderClock)(nil),       // 18: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
 	7,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
@@ -1689,27 +1700,28 @@ var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
 	11, // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
 	13, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
 	15, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
-	4,  // 5: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
-	5,  // 6: keelson.wire.v1.Heartbeat.follower_delays:type_name -> keelson.wire.v1.FollowerDelay
-	3,  // 7: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
-	2,  // 8: keelson.wire.v1.Heartbeat.split_candidates:type_name -> keelson.wire.v1.SplitCandidate
-	6,  // 9: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
-	8,  // 10: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
-	9,  // 11: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
-	9,  // 12: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
-	9,  // 13: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
-	0,  // 14: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	16, // 15: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	17, // 16: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
-	12, // 17: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	3,  // 18: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
-	12, // 19: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	11, // 20: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 5: keelson.wire.v1.Heartbeat.certificate:type_name -> keelson.wire.v1.ServerCertificate
+	4,  // 6: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
+	5,  // 7: keelson.wire.v1.Heartbeat.follower_delays:type_name -> keelson.wire.v1.FollowerDelay
+	3,  // 8: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
+	2,  // 9: keelson.wire.v1.Heartbeat.split_candidates:type_name -> keelson.wire.v1.SplitCandidate
+	6,  // 10: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
+	8,  // 11: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
+	9,  // 12: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
+	9,  // 13: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
+	9,  // 14: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
+	0,  // 15: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	17, // 16: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	18, // 17: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	12, // 18: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	3,  // 19: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
+	12, // 20: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	11, // 21: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }

@@ -347,6 +347,8 @@ type NodeRecord struct {
 	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
 	// From cluster version 6 on: at least the nanoseconds for which leaders have found the node unreachable, or 0.
 	UnreachableDuration int64 `protobuf:"varint,120,opt,name=unreachable_duration,json=unreachableDuration,proto3" json:"unreachable_duration,omitempty"`
+	// From cluster version 6 on: that of the latest heartbeat.
+	Certificate *ServerCertificate `protobuf:"bytes,31,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// From cluster version 6 on. It is absent until the weight has fallen.
 	PrimaryWeight *PrimaryWeight `protobuf:"bytes,121,opt,name=primary_weight,json=primaryWeight,proto3" json:"primary_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -521,6 +523,13 @@ func (x *NodeRecord) GetUnreachableDuration() int64 {
 		return x.UnreachableDuration
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetCertificate() *ServerCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
 }
 
 func (x *NodeRecord) GetPrimaryWeight() *PrimaryWeight {
@@ -1429,7 +1438,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\fParentRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12,\n" +
 	"\x05split\x18\x02 \x01(\v2\x16.keelson.wire.v1.SplitR\x05split\x12+\n" +
-	"\x05forks\x18\x03 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\xc4\x06\n" +
+	"\x05forks\x18\x03 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\x8a\a\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1454,7 +1463,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
 	"drain_rank\x18H \x01(\x04R\tdrainRank\x12)\n" +
 	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x121\n" +
-	"\x14unreachable_duration\x18x \x01(\x03R\x13unreachableDuration\x12E\n" +
+	"\x14unreachable_duration\x18x \x01(\x03R\x13unreachableDuration\x12D\n" +
+	"\vcertificate\x18\x1f \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x12E\n" +
 	"\x0eprimary_weight\x18y \x01(\v2\x1e.keelson.wire.v1.PrimaryWeightR\rprimaryWeightJ\x04\bF\x10G\"\x8b\x01\n" +
 	"\rPrimaryWeight\x12\x1c\n" +
 	"\treduction\x18\x01 \x01(\rR\treduction\x12\x16\n" +
@@ -1570,8 +1580,9 @@ var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(*Split)(nil),              // 16: keelson.wire.v1.Split
 	(*Fork)(nil),               // 17: keelson.wire.v1.Fork
 	(*CleanStop)(nil),          // 18: keelson.wire.v1.CleanStop
-	(*Member)(nil),             // 19: keelson.wire.v1.Member
-	(*Table)(nil),              // 20: keelson.wire.v1.Table
+	(*ServerCertificate)(nil),  // 19: keelson.wire.v1.ServerCertificate
+	(*Member)(nil),             // 20: keelson.wire.v1.Member
+	(*Table)(nil),              // 21: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
@@ -1588,23 +1599,24 @@ var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	7,  // 11: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
 	18, // 12: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
 	5,  // 13: keelson.wire.v1.NodeRecord.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	4,  // 14: keelson.wire.v1.NodeRecord.primary_weight:type_name -> keelson.wire.v1.PrimaryWeight
-	19, // 15: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
-	8,  // 16: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
-	5,  // 17: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	4,  // 18: keelson.wire.v1.StoreHighWaterMark.primary_weight:type_name -> keelson.wire.v1.PrimaryWeight
-	20, // 19: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	19, // 20: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	19, // 21: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	19, // 22: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	6,  // 23: keelson.wire.v1.PartitionRecord.sealed_waits:type_name -> keelson.wire.v1.SealedWait
-	12, // 24: keelson.wire.v1.PartitionRecord.awaited_logs:type_name -> keelson.wire.v1.ReportedLog
-	19, // 25: keelson.wire.v1.ReportedLog.member:type_name -> keelson.wire.v1.Member
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 14: keelson.wire.v1.NodeRecord.certificate:type_name -> keelson.wire.v1.ServerCertificate
+	4,  // 15: keelson.wire.v1.NodeRecord.primary_weight:type_name -> keelson.wire.v1.PrimaryWeight
+	20, // 16: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
+	8,  // 17: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
+	5,  // 18: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
+	4,  // 19: keelson.wire.v1.StoreHighWaterMark.primary_weight:type_name -> keelson.wire.v1.PrimaryWeight
+	21, // 20: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	20, // 21: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	20, // 22: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	20, // 23: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	6,  // 24: keelson.wire.v1.PartitionRecord.sealed_waits:type_name -> keelson.wire.v1.SealedWait
+	12, // 25: keelson.wire.v1.PartitionRecord.awaited_logs:type_name -> keelson.wire.v1.ReportedLog
+	20, // 26: keelson.wire.v1.ReportedLog.member:type_name -> keelson.wire.v1.Member
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }

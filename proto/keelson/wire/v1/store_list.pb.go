@@ -41,8 +41,10 @@ type StoreList struct {
 	MissingStores []*ListedStore `protobuf:"bytes,9,rep,name=missing_stores,json=missingStores,proto3" json:"missing_stores,omitempty"`
 	// Ordered by original_table_id. From cluster version 6 on.
 	LatestRestores []*LatestRestore `protobuf:"bytes,20,rep,name=latest_restores,json=latestRestores,proto3" json:"latest_restores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ServerCertificate.key_hash of the removed nodes, in ascending order. From cluster version 6 on.
+	RefusedKeyHashes []uint64 `protobuf:"fixed64,21,rep,packed,name=refused_key_hashes,json=refusedKeyHashes,proto3" json:"refused_key_hashes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreList) Reset() {
@@ -145,6 +147,68 @@ func (x *StoreList) GetLatestRestores() []*LatestRestore {
 	return nil
 }
 
+func (x *StoreList) GetRefusedKeyHashes() []uint64 {
+	if x != nil {
+		return x.RefusedKeyHashes
+	}
+	return nil
+}
+
+// ServerCertificate identifies the certificate that a node or a manager member uses, by 8 bytes of a SHA-256 each.
+type ServerCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the subject's common name.
+	NameHash uint64 `protobuf:"fixed64,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	// Of the public key.
+	KeyHash       uint64 `protobuf:"fixed64,2,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerCertificate) Reset() {
+	*x = ServerCertificate{}
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerCertificate) ProtoMessage() {}
+
+func (x *ServerCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerCertificate.ProtoReflect.Descriptor instead.
+func (*ServerCertificate) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ServerCertificate) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *ServerCertificate) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
+}
+
 // LatestRestore has fields of the TableOrigin of the highest table that this cluster has restored from an original or from
 // any table that descends from it. It outlasts that table. It is also the body of the manager's method "GetLatestRestore".
 type LatestRestore struct {
@@ -157,7 +221,7 @@ type LatestRestore struct {
 
 func (x *LatestRestore) Reset() {
 	*x = LatestRestore{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +233,7 @@ func (x *LatestRestore) String() string {
 func (*LatestRestore) ProtoMessage() {}
 
 func (x *LatestRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +246,7 @@ func (x *LatestRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatestRestore.ProtoReflect.Descriptor instead.
 func (*LatestRestore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LatestRestore) GetOriginalTableId() uint64 {
@@ -214,7 +278,7 @@ type StoreListVersion struct {
 
 func (x *StoreListVersion) Reset() {
 	*x = StoreListVersion{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +290,7 @@ func (x *StoreListVersion) String() string {
 func (*StoreListVersion) ProtoMessage() {}
 
 func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +303,7 @@ func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListVersion.ProtoReflect.Descriptor instead.
 func (*StoreListVersion) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreListVersion) GetGeneration() uint64 {
@@ -280,7 +344,7 @@ type ListedStore struct {
 
 func (x *ListedStore) Reset() {
 	*x = ListedStore{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +356,7 @@ func (x *ListedStore) String() string {
 func (*ListedStore) ProtoMessage() {}
 
 func (x *ListedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +369,7 @@ func (x *ListedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedStore.ProtoReflect.Descriptor instead.
 func (*ListedStore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListedStore) GetStoreId() uint64 {
@@ -331,7 +395,7 @@ type StoreSet struct {
 
 func (x *StoreSet) Reset() {
 	*x = StoreSet{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +407,7 @@ func (x *StoreSet) String() string {
 func (*StoreSet) ProtoMessage() {}
 
 func (x *StoreSet) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +420,7 @@ func (x *StoreSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSet.ProtoReflect.Descriptor instead.
 func (*StoreSet) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreSet) GetStoreIds() []uint64 {
@@ -378,7 +442,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +454,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +467,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForcedRecovery) GetPartition() uint64 {
@@ -439,7 +503,7 @@ type StoreListRecord struct {
 
 func (x *StoreListRecord) Reset() {
 	*x = StoreListRecord{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +515,7 @@ func (x *StoreListRecord) String() string {
 func (*StoreListRecord) ProtoMessage() {}
 
 func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +528,7 @@ func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListRecord.ProtoReflect.Descriptor instead.
 func (*StoreListRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreListRecord) GetPublished() *StoreList {
@@ -495,7 +559,7 @@ type MembershipReport struct {
 
 func (x *MembershipReport) Reset() {
 	*x = MembershipReport{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +571,7 @@ func (x *MembershipReport) String() string {
 func (*MembershipReport) ProtoMessage() {}
 
 func (x *MembershipReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +584,7 @@ func (x *MembershipReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReport.ProtoReflect.Descriptor instead.
 func (*MembershipReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MembershipReport) GetStoreList() *StoreList {
@@ -548,7 +612,7 @@ var File_keelson_wire_v1_store_list_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\n" +
-	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xac\x04\n" +
+	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xda\x04\n" +
 	"\tStoreList\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
@@ -563,7 +627,11 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"recoveries\x12+\n" +
 	"\x11incomplete_tables\x18\b \x03(\x04R\x10incompleteTables\x12C\n" +
 	"\x0emissing_stores\x18\t \x03(\v2\x1c.keelson.wire.v1.ListedStoreR\rmissingStores\x12G\n" +
-	"\x0flatest_restores\x18\x14 \x03(\v2\x1e.keelson.wire.v1.LatestRestoreR\x0elatestRestores\"`\n" +
+	"\x0flatest_restores\x18\x14 \x03(\v2\x1e.keelson.wire.v1.LatestRestoreR\x0elatestRestores\x12,\n" +
+	"\x12refused_key_hashes\x18\x15 \x03(\x06R\x10refusedKeyHashes\"K\n" +
+	"\x11ServerCertificate\x12\x1b\n" +
+	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x19\n" +
+	"\bkey_hash\x18\x02 \x01(\x06R\akeyHash\"`\n" +
 	"\rLatestRestore\x12*\n" +
 	"\x11original_table_id\x18\x01 \x01(\x04R\x0foriginalTableId\x12#\n" +
 	"\rversion_epoch\x18\x02 \x01(\rR\fversionEpoch\"\x94\x01\n" +
@@ -605,26 +673,27 @@ func file_keelson_wire_v1_store_list_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_store_list_proto_rawDescData
 }
 
-var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_keelson_wire_v1_store_list_proto_goTypes = []any{
-	(*StoreList)(nil),        // 0: keelson.wire.v1.StoreList
-	(*LatestRestore)(nil),    // 1: keelson.wire.v1.LatestRestore
-	(*StoreListVersion)(nil), // 2: keelson.wire.v1.StoreListVersion
-	(*ListedStore)(nil),      // 3: keelson.wire.v1.ListedStore
-	(*StoreSet)(nil),         // 4: keelson.wire.v1.StoreSet
-	(*ForcedRecovery)(nil),   // 5: keelson.wire.v1.ForcedRecovery
-	(*StoreListRecord)(nil),  // 6: keelson.wire.v1.StoreListRecord
-	(*MembershipReport)(nil), // 7: keelson.wire.v1.MembershipReport
-	(*Table)(nil),            // 8: keelson.wire.v1.Table
+	(*StoreList)(nil),         // 0: keelson.wire.v1.StoreList
+	(*ServerCertificate)(nil), // 1: keelson.wire.v1.ServerCertificate
+	(*LatestRestore)(nil),     // 2: keelson.wire.v1.LatestRestore
+	(*StoreListVersion)(nil),  // 3: keelson.wire.v1.StoreListVersion
+	(*ListedStore)(nil),       // 4: keelson.wire.v1.ListedStore
+	(*StoreSet)(nil),          // 5: keelson.wire.v1.StoreSet
+	(*ForcedRecovery)(nil),    // 6: keelson.wire.v1.ForcedRecovery
+	(*StoreListRecord)(nil),   // 7: keelson.wire.v1.StoreListRecord
+	(*MembershipReport)(nil),  // 8: keelson.wire.v1.MembershipReport
+	(*Table)(nil),             // 9: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_store_list_proto_depIdxs = []int32{
-	2,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
-	3,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
-	4,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
-	8,  // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
-	5,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
-	3,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
-	1,  // 6: keelson.wire.v1.StoreList.latest_restores:type_name -> keelson.wire.v1.LatestRestore
+	3,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
+	4,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
+	5,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
+	9,  // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
+	6,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
+	4,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
+	2,  // 6: keelson.wire.v1.StoreList.latest_restores:type_name -> keelson.wire.v1.LatestRestore
 	0,  // 7: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
 	0,  // 8: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
 	0,  // 9: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
@@ -647,7 +716,7 @@ func file_keelson_wire_v1_store_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_store_list_proto_rawDesc), len(file_keelson_wire_v1_store_list_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,66 @@
+package leader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func makeCertificate(nameHash, keyHash uint64) *wire.ServerCertificate {
+	return &wire.ServerCertificate{NameHash: nameHash, KeyHash: keyHash}
+}
+
+// removeNodeWithCertificate gives each node its own certificate, and removes the one whose hashes are 1.
+func (c *fakeCluster) removeNodeWithCertificate() {
+	for index, n := range c.nodes {
+		n.heartbeat.Certificate = makeCertificate(uint64(index+1), uint64(index+1))
+	}
+	c.runFor(2 * time.Second)
+	c.killNodes(c.nodes[0])
+	c.runUntilAvailable()
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: c.nodes[0].heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
+}
+
+func (c *fakeCluster) requireRefusedKeys(description string, expected ...uint64) {
+	c.t.Helper()
+	c.runFor(5 * time.Second)
+	if keyHashes := c.nodes[1].storeList.GetRefusedKeyHashes(); !slices.Equal(keyHashes, expected) {
+		c.t.Fatalf("%s, the refused keys are %v, expected %v", description, keyHashes, expected)
+	}
+}
+
+func TestKeyOfRemovedNodeIsRefusedOnceNoOtherServerMayUseIt(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, view.Options{})
+	c.removeNodeWithCertificate()
+	c.requireRefusedKeys("without the members' certificates")
+	member, otherNode := makeCertificate(9, 9), c.nodes[2].heartbeat
+	conflicts := map[string]*wire.ServerCertificate{"an unknown": nil, "the same name in its": makeCertificate(1, 7), "the same key in its": makeCertificate(7, 1)}
+	for description, certificate := range conflicts {
+		c.leader.SetMemberCertificates([]*wire.ServerCertificate{member, certificate})
+		c.requireRefusedKeys("beside a member with " + description + " certificate")
+	}
+	for description, certificate := range conflicts {
+		otherNode.Certificate = certificate
+		c.runFor(2 * time.Second)
+		c.leader.SetMemberCertificates([]*wire.ServerCertificate{member})
+		c.requireRefusedKeys("beside a node with " + description + " certificate")
+	}
+	otherNode.Certificate = makeCertificate(3, 3)
+	c.requireRefusedKeys("beside other certificates", 1)
+	c.replaceLeader()
+	c.requireRefusedKeys("after a leader change", 1)
+	c.rebuildManager(1)
+	c.requireRefusedKeys("after a rebuild", 1)
+}
+
+func TestNoKeyIsRefusedBelowClusterVersion6(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, view.Options{ClusterVersion: id.ClusterVersion5})
+	c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})
+	c.removeNodeWithCertificate()
+	c.requireRefusedKeys("at cluster version 5")
+}
