@@ -10,9 +10,9 @@ const (
 	// A primary is congested if it reports more than backlogTarget or lossTargetPercent.
 	backlogTarget     = 20 * time.Millisecond
 	lossTargetPercent = 20
-	// The connection's own path is congested if its queues hold a call for over maxQueueDelay, or half of the timeout.
+	// The connection's own path is congested if its queues hold a call for half of its timeout, within these bounds.
 	// A lower target would take a longer path or a pause for a queue.
-	maxQueueDelay = time.Second
+	minQueueDelay, maxQueueDelay = 100 * time.Millisecond, time.Second
 	// congestedQueueDelay replaces it while the primary reports that it was congested, and cuts the limit to at least 1.
 	// No delay renews that report.
 	congestedQueueDelay = 50 * time.Millisecond
@@ -58,7 +58,7 @@ type Window struct {
 
 // RoundSample describes a response.
 type RoundSample struct {
-	// Timeout is that of the whole operation, and positive.
+	// Timeout is that of the whole operation.
 	StartTime, Timeout time.Duration
 	// NetworkDelay is the round-trip time minus the time in the node.
 	NetworkDelay time.Duration
@@ -111,7 +111,7 @@ func (w *Window) RecordUndeliveredCall(now, startTime, timeout time.Duration, in
 	}
 }
 
-func getQueueTarget(timeout time.Duration) time.Duration { return min(maxQueueDelay, timeout/2+1) }
+func getQueueTarget(timeout time.Duration) time.Duration { return min(max(timeout/2, minQueueDelay), maxQueueDelay) }
 
 // computeLoad returns the highest ratio of a signal to its target, and the lowest limit that the signals justify.
 func (s *RoundSample) computeLoad(queueDelay time.Duration) (load, floor float64) {

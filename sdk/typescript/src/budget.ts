@@ -33,7 +33,7 @@ export class RetryBudget {
 
   #addTokens(count: number): void {
     this.#tokenCount = Math.min(this.#tokenCount + count, CAPACITY);
-    for (; this.#tokenCount >= 1 && this.#queue.size > 0; this.#tokenCount--) this.#queue.grantOldest();
+    for (; this.#tokenCount >= 1 && this.#queue.size > 0; this.#tokenCount--) this.#queue.grantNext();
     if (this.#tokenCount < CAPACITY) return;
     clearInterval(this.#timer);
     this.#timer = undefined;

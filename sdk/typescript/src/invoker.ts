@@ -290,7 +290,8 @@ export class Invoker<Endpoint extends { window: CallWindow; connection?: { retir
     deadline: number,
   ): Promise<AttemptResult<T>> {
     const endpoint = this.endpoints[endpointIndex] as Endpoint;
-    if (!endpoint.window.tryAcquireSlot() && !(await endpoint.window.waitForSlot(deadline, cancellation))) {
+    const { window } = endpoint;
+    if (!window.tryAcquireSlot(deadline - performance.now()) && !(await window.waitForSlot(deadline, cancellation))) {
       const message = "not sent: the network to the node is congested";
       const refusal = new ConnectError(message, Code.ResourceExhausted, { [OUTCOME_HEADER]: "attempt-not-applied" });
       return { endpointIndex, error: cancellation.reason ?? refusal };
@@ -301,7 +302,7 @@ export class Invoker<Endpoint extends { window: CallWindow; connection?: { retir
     } catch (thrown) {
       return { endpointIndex, error: ConnectError.from(thrown) };
     } finally {
-      endpoint.window.releaseSlot();
+      window.releaseSlot();
     }
   }
 }

@@ -6,14 +6,15 @@ const MIN_LIMIT = 4;
 const MAX_LIMIT = 7000;
 const MAX_WAITING_COUNT = 8192;
 const ROUND_INTERVAL_MS = 50;
-/** A ping may take this much longer than one and a half times the fastest. */
-const QUEUE_TARGET_MS = 100;
+/**
+ * A ping may exceed the fastest by half of the calls' timeout, within these bounds. A lower target would take a pause or a
+ * longer path for a queue.
+ */
+const [MIN_QUEUE_TARGET_MS, MAX_QUEUE_TARGET_MS] = [100, 1000];
 /** This many slow pings in a row at MIN_LIMIT show a longer path, not a queue of the client's making. */
 const MAX_SLOW_COUNT = 8;
-/** The first cuts halve a queue of the clients' making. A ping that keeps this part of the previous delay shows a longer path. */
-const MIN_STEADY_FRACTION = 3 / 4;
-/** A call is refused if the oldest has waited for this part of its remaining time. Otherwise it waits for half of it. */
-const REFUSAL_FRACTION = 1 / 8;
+/** A call waits for this part of its remaining time. One that was sent later would probably end with an unknown outcome. */
+const MAX_WAIT_FRACTION = 7 / 8;
 
 /**
  * Limits the calls in flight on one connection, so that an overload queues in the client, where a call can expire
@@ -25,11 +26,9 @@ export class CallWindow {
   readonly #queue = new WaitQueue();
   #baseDelayMs = Infinity;
   #slowCount = 0;
-  /** The delays of the slow pings since the limit left MAX_LIMIT, until a fast ping or the third slow one. */
-  #firstDelaysMs: number[] | undefined;
-  /** Whether a ping has been slow again after a fast one since the limit left MAX_LIMIT. A spike of the delay is over by then. */
-  #isQueueConfirmed = false;
-  #wasSlow = false;
+  /** The longest timeout among the calls since the previous ping's response, or 0. */
+  #timeoutMs = 0;
+  #targetMs = MAX_QUEUE_TARGET_MS;
   /** The unanswered ping. */
   #ping: { startTime: number } | undefined;
   /** It runs while the limit matters. */
@@ -39,7 +38,8 @@ export class CallWindow {
   constructor(private readonly sendPing: (onResponse: () => void) => boolean) {}
 
   /** After true, the caller must call releaseSlot. */
-  tryAcquireSlot(): boolean {
+  tryAcquireSlot(timeoutMs: number): boolean {
+    this.#timeoutMs = Math.max(this.#timeoutMs, timeoutMs);
     if (this.#inFlightCount >= MIN_LIMIT && !this.#timer) {
       this.#timer = setInterval(() => this.#advanceRound(), ROUND_INTERVAL_MS).unref();
       this.#advanceRound();
@@ -51,11 +51,8 @@ export class CallWindow {
 
   /** Follows a failed tryAcquireSlot, and has the same result. */
   async waitForSlot(deadline: number, cancellation: Cancellation): Promise<boolean> {
-    const remainingMs = deadline - performance.now();
-    const isTooLong =
-      (this.#isQueueConfirmed || this.#limit === MAX_LIMIT) && this.#queue.getAgeMs() > remainingMs * REFUSAL_FRACTION;
-    if (this.#queue.size >= MAX_WAITING_COUNT || isTooLong) return false;
-    return this.#queue.waitForGrant(remainingMs / 2, cancellation);
+    if (this.#queue.size >= MAX_WAITING_COUNT) return false;
+    return this.#queue.waitForGrant((deadline - performance.now()) * MAX_WAIT_FRACTION, cancellation);
   }
 
   releaseSlot(): void {
@@ -66,7 +63,6 @@ export class CallWindow {
   /** Follows the end of a connection, whose ping gets no response. */
   reset(): void {
     this.#ping = undefined;
-    this.#firstDelaysMs = undefined;
   }
 
   #advanceRound(): void {
@@ -89,41 +85,25 @@ export class CallWindow {
   #finishRound(delayMs: number): void {
     this.#ping = undefined;
     this.#baseDelayMs = Math.min(this.#baseDelayMs, delayMs);
+    if (this.#timeoutMs > 0)
+      this.#targetMs = Math.min(Math.max(this.#timeoutMs / 2, MIN_QUEUE_TARGET_MS), MAX_QUEUE_TARGET_MS);
+    this.#timeoutMs = 0;
     const isSlow = this.#isSlow(delayMs);
-    this.#isQueueConfirmed ||= isSlow && !this.#wasSlow && !this.#firstDelaysMs && this.#limit < MAX_LIMIT;
-    this.#wasSlow = isSlow;
-    if (this.#detectLongerPath(delayMs, isSlow)) {
-      this.#baseDelayMs = delayMs;
-      this.#setLimit(MAX_LIMIT);
-      return;
-    }
     this.#slowCount = isSlow && this.#limit === MIN_LIMIT ? this.#slowCount + 1 : 0;
     if (this.#slowCount === MAX_SLOW_COUNT) this.#baseDelayMs = delayMs;
     this.#setLimit(isSlow ? Math.min(this.#limit, this.#inFlightCount) / 2 : this.#limit * 1.25 + 1);
   }
 
-  /** The second slow ping left before the first cut had an effect, so the third is compared with it. */
-  #detectLongerPath(delayMs: number, isSlow: boolean): boolean {
-    const delaysMs = this.#firstDelaysMs;
-    if (!isSlow) this.#firstDelaysMs = undefined;
-    if (!isSlow || !delaysMs || delaysMs.push(delayMs) < 3) return false;
-    this.#firstDelaysMs = undefined;
-    const previousMs = delaysMs[1] ?? 0;
-    return Math.min(delayMs, previousMs) >= MIN_STEADY_FRACTION * Math.max(delayMs, previousMs);
-  }
-
   #isSlow(delayMs: number): boolean {
-    return delayMs > 1.5 * this.#baseDelayMs + QUEUE_TARGET_MS;
+    return delayMs > this.#baseDelayMs + this.#targetMs;
   }
 
   #setLimit(limit: number): void {
-    if (this.#limit === MAX_LIMIT && limit < MAX_LIMIT) this.#firstDelaysMs = [];
-    this.#isQueueConfirmed &&= limit < MAX_LIMIT;
     this.#limit = Math.min(Math.max(limit, MIN_LIMIT), MAX_LIMIT);
     this.#grantSlots();
   }
 
   #grantSlots(): void {
-    for (; this.#inFlightCount < this.#limit && this.#queue.size > 0; this.#inFlightCount++) this.#queue.grantOldest();
+    for (; this.#inFlightCount < this.#limit && this.#queue.size > 0; this.#inFlightCount++) this.#queue.grantNext();
   }
 }

@@ -3,44 +3,50 @@ import { test } from "node:test";
 import { Cancellation } from "../src/cancellation.js";
 import { CallWindow } from "../src/window.js";
 
-test("an overload of a link queues in the client, and ends with its cause", async (context) => {
-  // Time advances in steps of 1 ms. The link carries one call in each, and a ping waits behind the calls.
-  let now = 0;
-  context.mock.method(performance, "now", () => now);
-  context.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
-  const link: { isPing: boolean; deliver: () => void }[] = [];
-  const window = new CallWindow((deliver) => link.push({ isPing: true, deliver }) > 0);
-  let result = { successCount: 0, failureCount: 0, maxQueueLength: 0 };
-  const runCall = async () => {
-    const deadline = now + 5000;
-    if (window.tryAcquireSlot() || (await window.waitForSlot(deadline, new Cancellation()))) {
-      await new Promise<void>((deliver) => link.push({ isPing: false, deliver }));
-      window.releaseSlot();
-      result[now <= deadline ? "successCount" : "failureCount"]++;
-    } else {
-      result.failureCount++;
-    }
-  };
-  const runPhase = async (load: number, durationMs: number) => {
-    result = { successCount: 0, failureCount: 0, maxQueueLength: 0 };
-    for (let step = 0, dueCount = 0; step < durationMs; step++, now++) {
-      context.mock.timers.tick(1);
-      for (dueCount += load; dueCount >= 1; dueCount--) void runCall();
-      while (link[0]?.isPing) link.shift()?.deliver();
-      link.shift()?.deliver();
-      await new Promise(setImmediate);
-      result.maxQueueLength = Math.max(result.maxQueueLength, link.length);
-    }
-    return result;
-  };
+for (const timeoutMs of [500, 5000]) {
+  test(`an overload of a link ends with its cause, with a timeout of ${timeoutMs} ms`, async (context) => {
+    // Time advances in steps of 1 ms. The link carries one call in each, and a ping waits behind the calls.
+    let now = 0;
+    context.mock.method(performance, "now", () => now);
+    context.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+    const link: { isPing: boolean; deliver: () => void }[] = [];
+    const window = new CallWindow((deliver) => link.push({ isPing: true, deliver }) > 0);
+    let successCount = 0;
+    let lastFailedStartMs = -1;
+    const runCall = async () => {
+      const [startMs, deadline] = [now, now + timeoutMs];
+      const hasSlot = window.tryAcquireSlot(timeoutMs) || (await window.waitForSlot(deadline, new Cancellation()));
+      if (hasSlot) {
+        await new Promise<void>((deliver) => link.push({ isPing: false, deliver }));
+        window.releaseSlot();
+      }
+      if (hasSlot && now <= deadline) successCount++;
+      else lastFailedStartMs = Math.max(lastFailedStartMs, startMs);
+    };
+    const runPhase = async (load: number, durationMs: number) => {
+      let maxQueueLength = 0;
+      successCount = 0;
+      for (let step = 0, dueCount = 0; step < durationMs; step++, now++) {
+        context.mock.timers.tick(1);
+        for (dueCount += load; dueCount >= 1; dueCount--) void runCall();
+        while (link[0]?.isPing) link.shift()?.deliver();
+        link.shift()?.deliver();
+        await new Promise(setImmediate);
+        maxQueueLength = Math.max(maxQueueLength, link.length);
+      }
+      return maxQueueLength;
+    };
 
-  assert.equal((await runPhase(0.5, 2000)).failureCount, 0);
-  await runPhase(3, 3000);
-  const overloaded = await runPhase(3, 20_000);
-  assert.ok(overloaded.successCount > 16_000 && overloaded.maxQueueLength < 500, JSON.stringify(overloaded));
-  await runPhase(0.5, 3000);
-  assert.equal((await runPhase(0.5, 2000)).failureCount, 0);
-});
+    await runPhase(0.5, 2000);
+    assert.equal(lastFailedStartMs, -1);
+    await runPhase(3, 10_000);
+    const maxQueueLength = await runPhase(3, 20_000);
+    assert.ok(successCount > 16_000 && maxQueueLength < timeoutMs, JSON.stringify({ successCount, maxQueueLength }));
+    const endMs = now;
+    await runPhase(0.5, 10_000);
+    assert.ok(lastFailedStartMs < endMs + 3000, `a call failed that started ${lastFailedStartMs - endMs} ms later`);
+  });
+}
 
 for (const [delayMs, jitterMs, durationMs] of [
   [150, 0, 1000],
@@ -56,6 +62,9 @@ for (const [delayMs, jitterMs, durationMs] of [
   [700, 0, 1000],
   [1000, 0, 1000],
   [500, 0, 10_000],
+  // A host or an event loop that keeps pausing.
+  [20, 220, 20_000],
+  [20, 900, 20_000],
 ] as const) {
   test(`a round trip of ${delayMs} ms with ${jitterMs} ms of jitter for ${durationMs} ms is no queue`, async (context) => {
     // Time advances in steps of 1 ms, with one call in each. No delay depends on the load.
@@ -68,7 +77,7 @@ for (const [delayMs, jitterMs, durationMs] of [
     let failureCount = 0;
     let lastWaitMs = 0;
     const runCall = async () => {
-      if (!window.tryAcquireSlot()) {
+      if (!window.tryAcquireSlot(5000)) {
         lastWaitMs = now;
         if (!(await window.waitForSlot(now + 5000, new Cancellation()))) return void failureCount++;
       }
@@ -87,7 +96,7 @@ for (const [delayMs, jitterMs, durationMs] of [
 test("the calls in flight stay below a table's share of a node", () => {
   const window = new CallWindow(() => false);
   let count = 0;
-  while (window.tryAcquireSlot()) count++;
+  while (window.tryAcquireSlot(5000)) count++;
   assert.ok(count < (8192 / 8) * 7, `${count} calls are in flight`);
   while (count-- > 0) window.releaseSlot();
 });
