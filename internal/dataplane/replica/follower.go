@@ -97,6 +97,9 @@ type follower struct {
 	admissionNumber uint64
 
 	confirmedRound uint64
+	// awaitedIndex is the last entry that was in flight at a stall, until the probe ends. Those entries may only be slow,
+	// so the acknowledgement of an earlier one is no reason to send them again. A rejection of the probe is.
+	awaitedIndex id.Index
 
 	// These conditions are the follower's own statements. They are independent of state and of each other.
 	isDiskFull, acceptsDeletes, isSuperseded, isDamaged bool
@@ -119,7 +122,7 @@ func (f *follower) stopReplicating() {
 	if f.isReplicating() {
 		f.state = followerProbing
 	}
-	f.inflight = nil
+	f.inflight, f.awaitedIndex = nil, 0
 	f.inflightBytes, f.catchUpBytes = 0, 0
 }
 
@@ -170,9 +173,10 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 	}
 	// A probe proves that the follower is alive, not that its disk makes progress.
 	// While it has not synced through the base, ending the probe would only start the next one at once.
-	if index >= f.match && (!f.isReplicating() && f.match >= r.log.GetBaseIndex() || f.next <= f.match) {
+	endsProbe := !f.isReplicating() && f.match >= r.log.GetBaseIndex() && (f.match >= f.awaitedIndex || message.DiskFull)
+	if index >= f.match && (endsProbe || f.next <= f.match) {
 		f.state = followerReplicating
-		f.probeInterval = 0
+		f.probeInterval, f.awaitedIndex = 0, 0
 		f.next = f.match + 1
 	}
 	count := 0
@@ -290,6 +294,7 @@ func (f *follower) handleTick() (isActive bool) {
 	}
 	if f.isReplicating() && p.host.hasExceededStallTimeout(f.waitStart) {
 		f.startProbing(f.next - 1)
+		f.awaitedIndex = f.next - 1
 	}
 	f.sendEntries()
 	return true

@@ -41,6 +41,23 @@ func TestCatchUpWindowGrowsOnlyWithPromptAcknowledgements(t *testing.T) {
 	}
 }
 
+// Duplicates would lengthen the queue that has caused the stall, and so cause the next one.
+func TestSlowFollowerGetsEachEntryOnce(t *testing.T) {
+	const entryCount = 10
+	c := newTestCluster(t)
+	sentCount := 0
+	c.nodes[0].onSend = func(message *wire.PeerMessage) { sentCount += len(message.Entries) }
+	c.nodes[2].isSyncBlocked = true
+	for index := range entryCount {
+		c.putValue(0, strconv.Itoa(index), "v")
+		c.advanceTime(stallTimeout)
+	}
+	c.nodes[2].isSyncBlocked = false
+	c.advanceTime(3 * time.Second)
+	c.requireSameData(0, 2)
+	testutil.RequireValue(t, "the entries sent to both followers", sentCount, 2*entryCount)
+}
+
 func TestCatchUpSendsAdjacentEntriesTogether(t *testing.T) {
 	c := newTestCluster(t)
 	c.makeLaggingFollower(maxAdjacentEntries+1, 1)
