@@ -111,7 +111,9 @@ func (w *Window) RecordUndeliveredCall(now, startTime, timeout time.Duration, in
 	}
 }
 
-func getQueueTarget(timeout time.Duration) time.Duration { return min(max(timeout/2, minQueueDelay), maxQueueDelay) }
+func getQueueTarget(timeout time.Duration) time.Duration {
+	return min(max(timeout/2, minQueueDelay), maxQueueDelay)
+}
 
 // computeLoad returns the highest ratio of a signal to its target, and the lowest limit that the signals justify.
 func (s *RoundSample) computeLoad(queueDelay time.Duration) (load, floor float64) {
