@@ -23,7 +23,7 @@ func encodeWriteFrame(t *testing.T, mutations ...*keelsonv1.Mutation) transport.
 func TestReusedRequestDecodesLikeNewOne(t *testing.T) {
 	random, reused := rand.New(rand.NewPCG(1, 2)), &clientRequest{}
 	for round := range 5000 {
-		mutations := make([]*keelsonv1.Mutation, random.IntN(2*maxReusedMutations))
+		mutations := make([]*keelsonv1.Mutation, random.IntN(2*transport.MaxReusedMutations))
 		for index := range mutations {
 			text := strings.Repeat("x", random.IntN(3))
 			mutations[index] = []*keelsonv1.Mutation{

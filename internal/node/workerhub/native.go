@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -43,16 +42,21 @@ func (h *Hub) ServeConn(conn *transport.Conn) error {
 }
 
 const (
-	// The numbers of keelsonv1.WorkerBatch.Results and keelsonv1.TaskResult.State.
-	resultsField, stateField protowire.Number = 2, 4
+	// The numbers of keelsonv1.WorkerBatch.Results, keelsonv1.TaskResult.State and keelsonv1.TaskResult.Mutations.
+	resultsField, stateField, mutationsField protowire.Number = 2, 4, 6
 	// maxReusedResults bounds the memory of an idle connection.
 	maxReusedResults = 256
 )
 
-// batchDecoder reuses the results of its batch, whose states alias their frames.
+// batchDecoder reuses the results of its batch, whose states and mutations alias their frames.
 type batchDecoder struct {
-	batch       keelsonv1.WorkerBatch
-	freeResults partition.FreeList[keelsonv1.TaskResult]
+	batch  keelsonv1.WorkerBatch
+	reused []*reusedResult
+}
+
+type reusedResult struct {
+	result    keelsonv1.TaskResult
+	mutations transport.MutationDecoder
 }
 
 // mergeFrames decodes all frames of one read into one batch, so that each shard is locked once.
@@ -72,20 +76,36 @@ func (d *batchDecoder) mergeFrames(frames []transport.Frame) error {
 }
 
 func (d *batchDecoder) decodeResult(encoded []byte) error {
-	result := d.freeResults.TakeObject()
-	d.batch.Results = append(d.batch.Results, result)
-	var state []byte
-	err := transport.DecodeExcept(encoded, stateField, func(value []byte) error {
-		state = slices.Clip(value)
-		return nil
-	}, result.UnmarshalVT)
-	result.State = state
-	return err
+	var r *reusedResult
+	if index := len(d.batch.Results); index < len(d.reused) {
+		r = d.reused[index]
+	} else if r = new(reusedResult); index < maxReusedResults {
+		d.reused = append(d.reused, r)
+	}
+	d.batch.Results = append(d.batch.Results, &r.result)
+	return transport.DecodeExcept(encoded, stateField, r.decodeState, r.decodeWithoutState)
+}
+
+func (r *reusedResult) decodeState(encoded []byte) error {
+	r.result.State = slices.Clip(encoded)
+	return nil
+}
+
+func (r *reusedResult) decodeWithoutState(encoded []byte) error {
+	return transport.DecodeExcept(encoded, mutationsField, r.decodeMutation, r.result.UnmarshalVT)
+}
+
+func (r *reusedResult) decodeMutation(encoded []byte) error {
+	return r.mutations.AppendMutation(&r.result.Mutations, encoded)
 }
 
 func (d *batchDecoder) resetBatch() {
-	for _, result := range d.batch.Results {
-		d.freeResults.ReleaseObject(result, maxReusedResults)
+	for _, r := range d.reused[:min(len(d.reused), len(d.batch.Results))] {
+		mutations := r.result.Mutations
+		if r.result = (keelsonv1.TaskResult{}); len(mutations) <= transport.MaxReusedMutations {
+			r.result.Mutations = mutations[:0]
+		}
+		r.mutations.Reset()
 	}
 	clear(d.batch.Results)
 	d.batch = keelsonv1.WorkerBatch{Results: d.batch.Results[:0]}

@@ -1,12 +1,13 @@
 package activation
 
 import (
+	"bytes"
+	"fmt"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -32,10 +33,23 @@ func (t *task) retainResult(result *keelsonv1.TaskResult) (_ *keelsonv1.TaskResu
 			return nil, 0
 		}
 		t.HoldResult()
-		t.heldResult = proto.CloneOf(result)
+		t.heldResult = copyResult(result)
 	}
 	pool.CountResult(byteCount)
 	return t.heldResult, byteCount
+}
+
+// copyResult also copies the strings, which may alias a frame. proto.Clone would share them.
+func copyResult(result *keelsonv1.TaskResult) *keelsonv1.TaskResult {
+	copied, state := &keelsonv1.TaskResult{}, result.State
+	result.State = nil // It needs only one copy.
+	encoded, err := result.MarshalVT()
+	if result.State = state; err != nil {
+		panic(fmt.Errorf("encode a result: %w", err))
+	}
+	record.DecodeRecord(encoded, copied)
+	copied.State = bytes.Clone(state)
+	return copied
 }
 
 // loadForResult handles result again when the primary's misses are loaded.

@@ -129,7 +129,9 @@ func (d *delivery) sendToSink(effects []*wire.StoredMessage) {
 	}
 	d.SetWorker(d.member.Worker, d.outbox.losses.Early)
 	d.outbox.sender.engine.dispatcher.StartTask(&d.Task)
-	message := &keelsonv1.Delivery{
+	batch := &d.outbox.sender.engine.sinkBatch
+	message := batch.Deliveries[0]
+	*message = keelsonv1.Delivery{
 		Id: d.ID, Sink: key.Destination.Name, Table: records.GetTable().GetName(),
 		Type: key.Sender.Type, WorkflowId: key.Sender.ID, ConcurrencyLimit: d.ConcurrencyLimit,
 		RequestTimeoutMs: uint64(requestTimeout.Milliseconds()), RequestDeadlineUs: workerDeadline,
@@ -141,7 +143,8 @@ func (d *delivery) sendToSink(effects []*wire.StoredMessage) {
 			IdempotencyKey: idempotencyKey, Payload: effect.Payload, Metadata: effect.Metadata,
 		})
 	}
-	d.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{message}})
+	d.Worker.SendBatch(batch)
+	message.Effects = nil
 }
 
 // AbortTask implements dispatch.Owner.

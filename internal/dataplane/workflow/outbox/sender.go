@@ -38,11 +38,15 @@ type Engine struct {
 	// unconfirmed deliveries wait for a quorum, oldest first, and hold their budgets.
 	unconfirmed intrusive.List[*delivery]
 	isSweeping  bool
+	// sinkBatch is scratch space with one delivery.
+	sinkBatch keelsonv1.NodeBatch
 }
 
 // NewEngine returns an Engine without senders.
 func NewEngine(dispatcher *dispatch.Dispatcher, runner *job.Runner, transport Transport) *Engine {
-	return &Engine{dispatcher: dispatcher, runner: runner, transport: transport}
+	return &Engine{
+		dispatcher: dispatcher, runner: runner, transport: transport, sinkBatch: keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{{}}},
+	}
 }
 
 // Sender holds the outboxes of one primary.

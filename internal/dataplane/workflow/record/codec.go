@@ -51,6 +51,13 @@ func DecodeRecord(data []byte, value Message) {
 	}
 }
 
+// assertDecoded is the check of DecodeRecord, for a record that need not escape to the heap.
+func assertDecoded(err error, description string) {
+	if err != nil {
+		panic(fmt.Errorf("decode %s: %w", description, err))
+	}
+}
+
 // MakeBodyResponse returns the response to an invocation.
 func MakeBodyResponse(body interface{ MarshalVT() ([]byte, error) }) *wire.Response {
 	data, err := body.MarshalVT()

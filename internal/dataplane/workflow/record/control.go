@@ -165,8 +165,8 @@ func DecodeControl(data []byte) Control {
 	if len(data) == 0 {
 		return InitialControl
 	}
-	stored := &wire.WorkflowControl{}
-	DecodeRecord(data, stored)
+	var stored wire.WorkflowControl
+	assertDecoded(stored.UnmarshalVT(data), "a control record")
 	return Control{
 		Status: stored.Status, Resident: stored.Resident, InboxHead: stored.InboxHead, InboxTail: stored.InboxTail,
 		TimerCount: stored.TimerCount, WakeTime: id.Time(stored.WakeTime), RunWakeTime: id.Time(stored.RunWakeTime),

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -120,5 +121,30 @@ func TestOutputsOfSinksAreBounded(t *testing.T) {
 		}
 		testutil.RequireValue(t, "the count of stored outputs", f.service.GetStats().DeliveredEffects, requestCount)
 		testutil.RequireValue(t, "the count of failures", f.service.GetStats().FailedDeliveries, 0)
+	}
+}
+
+func TestWaitingResultDoesNotAliasItsFrame(t *testing.T) {
+	for _, resultCount := range []int{1, 2} {
+		f := newFixture(t)
+		f.addWorker(1)
+		f.submitRequest(makeCall("a", ""))
+		sent := f.takeTask()
+		f.delaysLoads = true
+		for range resultCount {
+			increment := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Increment{Increment: &keelsonv1.Increment{SortKey: "counter", Delta: 1}}}
+			frame, err := (&keelsonv1.TaskResult{State: []byte("state"), Mutations: []*keelsonv1.Mutation{increment}}).MarshalVT()
+			testutil.RequireNoError(t, err)
+			result := &keelsonv1.TaskResult{}
+			testutil.RequireNoError(t, result.UnmarshalVTUnsafe(frame))
+			f.finishTask(sent, result)
+			clear(frame)
+		}
+		f.primary.FinishLoad(resultCount-1, nil)
+		f.delaysLoads = false
+		f.expectState("a", "state", 1)
+		f.primary.SetCold(false)
+		_, found := f.primary.Get(append(f.getRecords().MakeIDPrefix("a", keys.KindItem), "counter"...))
+		testutil.RequireValue(t, "the existence of the item", found, true)
 	}
 }
