@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/dilworth-freight/keelson/internal/base/cpucache"
-	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -55,14 +54,12 @@ type Stats struct {
 type Engine struct {
 	Stats Stats
 
-	items              *kv.Service
-	dispatcher         *dispatch.Dispatcher
-	runner             *job.Runner
-	idleTimeout        time.Duration
-	maxIdleActivations int
-	instances          instanceIndex
-	// idleInstances is ordered by the time of the last use.
-	idleInstances intrusive.List[*Instance]
+	items         *kv.Service
+	dispatcher    *dispatch.Dispatcher
+	runner        *job.Runner
+	idleTimeout   time.Duration
+	instances     instanceIndex
+	idleInstances idleSet
 
 	// prefetchSum keeps the compiler from removing the reads of prefetchTasks.
 	prefetchSum uint64
@@ -82,7 +79,7 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	e := &Engine{
 		items: config.Items, dispatcher: config.Dispatcher, runner: config.Runner,
-		idleTimeout: config.IdleTimeout, maxIdleActivations: config.MaxIdleActivations,
+		idleTimeout: config.IdleTimeout, idleInstances: idleSet{maxCount: config.MaxIdleActivations},
 	}
 	e.taskMessage.AcceptsBusinessKeys, e.taskMessage.AcceptsExpiry = true, true
 	e.taskBatch.Tasks = []*keelsonv1.Task{&e.taskMessage}
@@ -91,7 +88,7 @@ func NewEngine(config Config) *Engine {
 
 // GetDeadline returns the monotonic time at which Tick must run next, or job.NoDeadline.
 func (e *Engine) GetDeadline() time.Duration {
-	oldest := e.idleInstances.GetFirst()
+	oldest := e.idleInstances.findOldest()
 	if oldest == nil {
 		return job.NoDeadline
 	}
@@ -100,14 +97,7 @@ func (e *Engine) GetDeadline() time.Duration {
 }
 
 // Tick deactivates idle workflows.
-func (e *Engine) Tick(now time.Duration) {
-	for workflow := range e.idleInstances.IterateValues() {
-		if workflow.idleSince+e.idleTimeout > now {
-			break
-		}
-		workflow.unload()
-	}
-}
+func (e *Engine) Tick(now time.Duration) { e.idleInstances.unloadExpired(now - e.idleTimeout) }
 
 // findTask returns nil unless sender has received that step or Run task.
 func (e *Engine) findTask(sender *dispatch.Worker, taskID uint64) *task {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -32,7 +31,9 @@ type Instance struct {
 	member *dispatch.Member
 	// isSuspended is true while the instance waits for a load, or for a quorum: for its activation, or for room for a step.
 	isSuspended bool
-	step, run   *task
+	// wasIdle is true once the instance has been in the idleSet.
+	wasIdle   bool
+	step, run *task
 	// reservation belongs to a budget of member.
 	reservation dispatch.Reservation
 	// discardedBytes is the size of a result for which there was no memory. The next task is charged at least that.
@@ -100,14 +101,7 @@ func (w *Instance) Retain() {
 		return
 	}
 	e := w.table.engine
-	w.idleSince = e.runner.GetTime()
-	e.idleInstances.PushLink(&w.idleLink, w)
-	if e.idleInstances.GetLength() > e.maxIdleActivations {
-		e.idleInstances.GetFirst().unload()
-		if next := e.idleInstances.GetFirst(); next != nil {
-			cpucache.PrefetchValue(next)
-		}
-	}
+	e.idleInstances.addInstance(w, e.runner.GetTime())
 }
 
 // EndInspection is Retain for a use that does not restart the idle timeout.
