@@ -29,6 +29,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -46,9 +47,11 @@ type Type[S any] struct {
 	name          string
 	handlers      map[string]stepFunction
 	isReplyMethod map[string]bool
-	run           func(context.Context, *Resident[S]) error
-	residentIDs   []string
-	stateCodec    *codec.Codec
+	// changesOnlyState is true for a method if its latest step has stored a state and nothing else.
+	changesOnlyState map[string]*atomic.Bool
+	run              func(context.Context, *Resident[S]) error
+	residentIDs      []string
+	stateCodec       *codec.Codec
 	// initialState holds the zero S. A step that leaves it unchanged does not create the workflow.
 	initialState codec.StoredState
 }
@@ -66,7 +69,7 @@ func NewType[S any](name string) *Type[S] {
 	}
 	return &Type[S]{
 		name: name, handlers: map[string]stepFunction{}, isReplyMethod: map[string]bool{}, stateCodec: stateCodec,
-		initialState: stateCodec.NewState(zeroEncoding),
+		changesOnlyState: map[string]*atomic.Bool{}, initialState: stateCodec.NewState(zeroEncoding),
 	}
 }
 
@@ -130,16 +133,16 @@ func (t *Type[S]) addHandler(workflowType, method string, handler stepFunction) 
 	if t.handlers[method] != nil {
 		panic(fmt.Sprintf("workflow: method %q of type %q already has a handler", method, t.name))
 	}
-	t.handlers[method] = handler
+	t.handlers[method], t.changesOnlyState[method] = handler, &atomic.Bool{}
 }
 
 // runStep decodes the state, runs body, and puts the state into the result if it has changed.
 func (t *Type[S]) runStep(current *execution, body func(*Step[S]) error) error {
 	step := &Step[S]{StepContext: StepContext{execution: current}}
-	stored := t.initialState
+	stored, changesOnlyState := t.initialState, t.changesOnlyState[current.task.Method]
 	var err error
 	if len(current.task.State) > 0 {
-		stored, err = t.stateCodec.DecodeState(current.task.State, &step.State)
+		stored, err = t.stateCodec.DecodeStateDeferred(current.task.State, &step.State, changesOnlyState != nil && !changesOnlyState.Load())
 		if err != nil {
 			return fmt.Errorf("decode the state: %w", err)
 		}
@@ -159,6 +162,9 @@ func (t *Type[S]) runStep(current *execution, body func(*Step[S]) error) error {
 	}
 	if result.State == nil && !hasOtherChanges && result.Disposition == keelsonv1.Disposition_DISPOSITION_CONTINUE {
 		result.StateWithDefaults = stored.EncodeDefaults(&step.State)
+	}
+	if isOnlyState := !hasOtherChanges && result.State != nil; changesOnlyState != nil && changesOnlyState.Load() != isOnlyState {
+		changesOnlyState.Store(isOnlyState)
 	}
 	return nil
 }

@@ -23,16 +23,27 @@ type StoredState struct {
 	stored jsontext.Value
 	// outdated is the stored state if the type holds it completely, but encodes it differently.
 	outdated jsontext.Value
+	// isDeferred means that baseline is the stored state, which may differ from the real baseline.
+	isDeferred bool
 }
 
 // DecodeState decodes a stored state into the zero value that pointer points to.
 func (c *Codec) DecodeState(data []byte, pointer any) (StoredState, error) {
+	return c.DecodeStateDeferred(data, pointer, false)
+}
+
+// DecodeStateDeferred is DecodeState. With mayDefer it may leave the encoding of the baseline to EncodeChange, which needs it
+// only for a step that has no other changes, and must then decode data again.
+func (c *Codec) DecodeStateDeferred(data []byte, pointer any, mayDefer bool) (StoredState, error) {
 	if raw, isRaw := pointer.(*[]byte); isRaw {
 		*raw = bytes.Clone(data) // The handler can modify the state in place.
 		return c.NewState(data), nil
 	}
 	err := json.Unmarshal(data, pointer, c.strictOptions)
 	if err == nil && !c.traits.hasCustomDecoder {
+		if mayDefer && !c.traits.hasTextDecoder {
+			return StoredState{codec: c, baseline: data, isDeferred: true}, nil
+		}
 		// data lacks the fields that the type has gained and what an UnmarshalText method has supplied, and may have another format.
 		if baseline, err := c.Encode(pointer); err == nil && !bytes.Equal(baseline, data) {
 			return StoredState{codec: c, baseline: baseline, outdated: data}, nil
@@ -64,10 +75,15 @@ func (c *Codec) NewState(encoding []byte) StoredState {
 
 // EncodeChange returns the encoding of the state after the step, or nil if the stored state stays. A step with any change
 // also stores the values that a decoder has supplied, because the next decoding may supply other ones.
-func (s StoredState) EncodeChange(pointer any, hasOtherChanges bool) ([]byte, error) {
+func (s *StoredState) EncodeChange(pointer any, hasOtherChanges bool) ([]byte, error) {
 	encoded, err := s.codec.Encode(pointer)
 	if err != nil {
 		return nil, err
+	}
+	if s.isDeferred && !hasOtherChanges && !bytes.Equal(encoded, s.baseline) {
+		if *s, err = s.codec.DecodeState(s.baseline, reflect.New(s.codec.valueType).Interface()); err != nil {
+			return nil, err
+		}
 	}
 	if s.codec.isEquivalent(encoded, s.baseline) && (!hasOtherChanges || !s.hasSuppliedValues()) {
 		return nil, nil

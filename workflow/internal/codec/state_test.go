@@ -250,3 +250,29 @@ func TestUntypedDecodersEraseOnlyFieldsThatTheyRead(t *testing.T) {
 	expectState(t, `{"old":"a","x":"b"}`, func(state *typedMap[string]) { state.New = "c" }, `{"New":"c","x":"b"}`)
 	expectState(t, `{"old":5,"x":9}`, func(state *rawMigration) { state.ID = "a" }, `{"ID":"a","New":"5","x":9}`)
 }
+
+func TestDeferredBaselineGivesTheSameResult(t *testing.T) {
+	changes := []func(*parcel){func(*parcel) {}, func(p *parcel) { p.Count = 0 }, func(p *parcel) { p.Count++ }}
+	for _, stored := range []string{`{"id":"a","n":1}`, `{"n": 1, "id": "a"}`, `{"id":"a"}`, `{"ID":"a","n":0}`, `{"id":"a","n":1,"x":2}`, `null`} {
+		for index, change := range changes {
+			for _, hasOtherChanges := range []bool{false, true} {
+				encodeStep := func(mayDefer bool) (encodings [2]string) {
+					var state parcel
+					before, decodeErr := For[parcel]().DecodeStateDeferred([]byte(stored), &state, mayDefer)
+					change(&state)
+					encoded, encodeErr := before.EncodeChange(&state, hasOtherChanges)
+					if err := cmp.Or(decodeErr, encodeErr); err != nil {
+						t.Fatal(err)
+					}
+					if encodings[0] = string(encoded); encoded == nil && !hasOtherChanges {
+						encodings[1] = string(before.EncodeDefaults(&state))
+					}
+					return encodings
+				}
+				if actual, expected := encodeStep(true), encodeStep(false); actual != expected {
+					t.Errorf("change %d of %s with hasOtherChanges=%v gives %q, expected %q", index, stored, hasOtherChanges, actual, expected)
+				}
+			}
+		}
+	}
+}
