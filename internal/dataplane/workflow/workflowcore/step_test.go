@@ -173,8 +173,9 @@ func TestNewMethodGoesToWorkerThatHasIt(t *testing.T) {
 func TestMemoryIsBounded(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
-	for index := range 1000 {
-		f.runCall(fmt.Sprint(index), &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("t", time.Hour)}})
+	for index := range 2000 {
+		// Only workflows that run twice can use the whole limit.
+		f.runCall(fmt.Sprint(index/2), &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("t", time.Hour)}})
 	}
 	testutil.RequireValue(f, "the live activation count", f.service.GetStats().LiveActivations, 200)
 	f.advanceTime(time.Minute)
