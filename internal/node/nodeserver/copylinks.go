@@ -79,9 +79,12 @@ func decodeLarge(message *wire.PeerMessage, encoded, extent []byte) error {
 	return message.UnmarshalVT(encoded)
 }
 
-// awaitCopyStep separates the steps of a copy. The gate covers a loop that is in a cycle or due, and the yield one that input
-// has woken, and the thread of the WAL.
+// awaitCopyStep separates the steps of a copy. Only the loop of a node with one core has a gate.
 func (n *node) awaitCopyStep() {
-	n.loop.gate.AwaitSlot()
-	n.loop.pacer.Copies.YieldCore()
+	if copies := &n.loop.pacer.Copies; n.coreCount > 1 {
+		copies.YieldCore()
+	} else {
+		n.loop.gate.AwaitSlot()
+		copies.RecordStep()
+	}
 }

@@ -38,10 +38,6 @@ const (
 	usualHelpDelay, shortHelpDelay = 250 * time.Microsecond, 40 * time.Microsecond
 	minBusyCores, minIdleCores     = 0.9, 1.2
 
-	// Requests take the process about requestFactor times the duration of the cycles. During a copy, the rest of its CPU time
-	// does not count as utilization, because that work yields to the loop.
-	requestFactor = 1.5
-
 	// Background work is limited from busyUtilization on, until the utilization falls below half of that.
 	busyUtilization = 0.6
 	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime. Merges
@@ -212,7 +208,8 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 		// Packets that cost CPU time outside the process gain more from a longer cycle (journal/packets.md).
 		networkFactor := 2 - min(p.processUtilization/max(utilization, stopUtilization), 1)
 		if p.Copies.IsCopying(now) {
-			utilization -= max(min(p.processUtilization, utilization)-requestFactor*p.cycleUtilization, 0)
+			// A copy yields to the loop, so of the process's CPU time only the cycles count.
+			utilization -= max(min(p.processUtilization, utilization)-p.cycleUtilization, 0)
 		}
 		scaled := time.Duration(min(networkFactor*math.Pow(utilization, 1.5), 1) * float64(maxPaceInterval))
 		p.window.interval = min(scaled, max(basePaceInterval, fullInterval))

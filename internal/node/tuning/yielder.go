@@ -25,6 +25,9 @@ type CopyYielder struct {
 
 var clockOrigin = time.Now()
 
+// RecordStep is YieldCore for a copy that a BackgroundGate confines, to which a yield adds nothing.
+func (y *CopyYielder) RecordStep() { y.coreYieldTime.Store(int64(time.Since(clockOrigin))) }
+
 // YieldCore separates steps of a copy that take about 100 µs. The caller holds no lock.
 func (y *CopyYielder) YieldCore() {
 	start := time.Since(clockOrigin)
