@@ -25,6 +25,9 @@ var (
 
 // testNode drives one Host. The WAL position of a record is its index in records.
 type testNode struct {
+	// configureHost may be nil.
+	configureHost func(config *Config)
+
 	diskState                partition.DiskState
 	spareBytes               uint64
 	suffixes                 []*wire.Suffix
@@ -175,6 +178,9 @@ func (n *testNode) restartHost() {
 	}
 	if n.hasLostProgress {
 		config.DamageLog = lostProgressLog{n.store}
+	}
+	if n.configureHost != nil {
+		n.configureHost(&config)
 	}
 	n.host = NewHost(config)
 	for position := n.releasedCount; position < len(n.records); position++ {

@@ -117,3 +117,21 @@ func TestSilentSourceCostsOneTimeout(t *testing.T) {
 	}
 	c.requireSameData(0, 2)
 }
+
+func TestChunkThatFindsSendQueueFullCostsNoTimeout(t *testing.T) {
+	c := startRebuildOfNode2(t)
+	source, refusedCount := c.nodes[1], 0
+	source.configureHost = func(config *Config) {
+		config.SendLarge = func(to id.Node, _, message *wire.PeerMessage, done func()) bool {
+			defer done()
+			refusedCount++
+			return refusedCount > 1 && source.Send(to, wire.TrafficClass_TRAFFIC_CLASS_BULK, message)
+		}
+	}
+	source.restartHost()
+	c.advanceTime(transfer.ChunkTimeout * 2 / 3)
+	if copyingCount := c.nodes[2].host.GetStatistics().Copying; refusedCount < 2 || copyingCount != 0 {
+		t.Fatalf("%d copies are incomplete after %d large chunks, expected none after several", copyingCount, refusedCount)
+	}
+	c.requireSameData(0, 2)
+}

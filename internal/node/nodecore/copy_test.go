@@ -80,8 +80,8 @@ func TestCopyRateRecoversAfterWorkloadHasChanged(t *testing.T) {
 
 func TestCopyRateRisesQuicklyAtStart(t *testing.T) {
 	n := newPacedNode(1 << 40)
-	n.runFor(time.Second, true)
-	requireRate(t, n.runFor(250*time.Millisecond, true), 400<<20, 1<<30)
+	n.runFor(400*time.Millisecond, true)
+	requireRate(t, n.runFor(100*time.Millisecond, true), 400<<20, 1<<30)
 }
 
 // The failure that starts a repair has tripled the latency, whatever the copy does.

@@ -2,6 +2,7 @@ package runengine
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -42,5 +43,26 @@ func BenchmarkCommitToLargePartition(b *testing.B) {
 				commitRow(index, isChunk)
 			}
 		})
+	}
+}
+
+func TestChunkCopiesNoEarlierSegment(t *testing.T) {
+	const chunkCount = 500
+	f := newFixture(t, 1, 1)
+	f.openEngine()
+	defer f.closeEngine()
+	model, copyCount := f.models[0], 0
+	var first *segment
+	for index := range chunkCount {
+		key := fmt.Sprintf("%s%04d", model.prefixes[0], index)
+		chunk := engine.Change{Deleted: keys.RangeSet{keys.MakeKeyRange([]byte(key))}, IsChunk: true, IsCopying: true}
+		f.commitChanges(modelChange{model: model, puts: rowMap{key: "value"}, Change: chunk})
+		if current := &f.engine.getVersion(model.id).runs[0].segments[0]; current != first {
+			first = current
+			copyCount++
+		}
+	}
+	if f.checkAllRows(); copyCount > chunkCount/20 {
+		t.Errorf("%d chunks have copied the run's segments %d times", chunkCount, copyCount)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // measureMergeRate returns the bytes a second that an endless merge writes beside steady commits and queries.
-func measureMergeRate(commitRate, queryRate float64, runCount int) float64 {
+func measureMergeRate(commitRate, queryRate float64, runCount int, isCopying bool) float64 {
 	const writeTime, duration = time.Millisecond, 5 * time.Minute
 	var now time.Duration
 	e := &Engine{
@@ -20,7 +20,9 @@ func measureMergeRate(commitRate, queryRate float64, runCount int) float64 {
 	e.overdueCount.Store(countCrossing(0, runCount, overdueRunCount))
 	writtenBytes := 0
 	for start := now; now < duration; writtenBytes += writeBufferBytes {
-		now += writeTime
+		if now += writeTime; isCopying {
+			e.merges.recordCopy()
+		}
 		e.statistics.committedBytes.Store(int64(commitRate * now.Seconds()))
 		e.statistics.gets.queryCount.Store(int64(queryRate * now.Seconds()))
 		start = e.merges.paceMerge(start, writeBufferBytes)
@@ -41,8 +43,17 @@ func TestMergesFollowCommitsOnlyWhileQueriesUseTheDisk(t *testing.T) {
 		{"behind", 5000, behindRunCount, 7.2 * commitRate, 8.8 * commitRate},
 		{"overdue", 5000, overdueRunCount, 0.99 * unpacedRate, unpacedRate},
 	} {
-		if rate := measureMergeRate(commitRate, test.queryRate, test.runCount); rate < test.minRate || rate > test.maxRate {
+		if rate := measureMergeRate(commitRate, test.queryRate, test.runCount, false); rate < test.minRate || rate > test.maxRate {
 			t.Errorf("%s: merges wrote %.0f bytes a second, expected %.0f to %.0f", test.name, rate, test.minRate, test.maxRate)
 		}
+	}
+}
+
+func TestMergesYieldToCopiesUntilTheyAreOverdue(t *testing.T) {
+	if rate := measureMergeRate(0, 0, 1, true); rate > 1.1*minMergeRate {
+		t.Errorf("merges wrote %.0f bytes a second beside a copy, expected %d", rate, minMergeRate)
+	}
+	if rate := measureMergeRate(0, 0, overdueRunCount, true); rate < 100*minMergeRate {
+		t.Errorf("overdue merges wrote only %.0f bytes a second beside a copy", rate)
 	}
 }
