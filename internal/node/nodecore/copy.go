@@ -36,7 +36,8 @@ const (
 	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is 1.7 to 2 times that, plus
 	// slowMargin. A p99 of 2 ms doubles from a failure alone, and clients also wait for the network.
 	slowBucketCount, slowMargin = 3, 5 * time.Millisecond
-	// The usual p99 is the median of the last baselineCount intervals, each of at least minBaselineRequests requests.
+	// The usual p99 is the median of the last baselineCount intervals, each of at least minBaselineRequests requests, or the
+	// latest if that is lower. The latency of a bulk load that has ended would excuse any copy.
 	baselineCount, minBaselineRequests = 5, 200
 	// Copies of up to negligibleRate do not explain slow requests. The p99 of minControlRequests at such rates therefore replaces
 	// the usual one for controlLifetime, if it is higher, but by at most maxControlBuckets, which is a factor of 2.
@@ -214,7 +215,8 @@ func (s *latencyState) getUsualBucket() int {
 	if len(s.usualBuckets) == 0 {
 		return findLatencyBucket(defaultUsualLatency)
 	}
-	return slices.Sorted(slices.Values(s.usualBuckets))[(len(s.usualBuckets)-1)/2]
+	count := len(s.usualBuckets)
+	return min(slices.Sorted(slices.Values(s.usualBuckets))[(count-1)/2], s.usualBuckets[count-1])
 }
 
 // learnBaseline runs every maintenanceInterval. An interval at negligibleRate counts as one without copies, so that a

@@ -155,3 +155,15 @@ func TestCopyRateDoublesAfterLongCalm(t *testing.T) {
 	n.runFor(2*rampDelay, true)
 	requireRate(t, n.runFor(time.Second/2, true), 200<<20, 1<<32)
 }
+
+func TestLatencyOfEndedBulkLoadIsNotUsual(t *testing.T) {
+	const harmlessRate = 100 << 20
+	n := newPacedNode(harmlessRate)
+	usualLatency := n.usualLatency
+	n.usualLatency = 100 * time.Millisecond
+	n.runFor(time.Minute, false)
+	n.usualLatency = usualLatency
+	n.runFor(2*maintenanceInterval, false)
+	n.runFor(5*time.Second, true)
+	requireRate(t, n.runFor(10*time.Second, true), 0.7*harmlessRate, harmlessRate)
+}
