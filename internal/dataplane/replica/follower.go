@@ -166,7 +166,8 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 		f.consistentMatch = 0
 	}
 	f.syncDuration = min(time.Duration(message.SyncMicros)*time.Microsecond, maxSlowSyncDuration)
-	f.gapIndex, f.mergeBacklog = id.Index(message.HintIndex), int(message.MergeBacklog)
+	f.gapIndex = id.Index(message.HintIndex)
+	f.mergeBacklog = int(message.MergeBacklog)
 	if f.isDamaged != message.Damaged {
 		f.isDamaged = message.Damaged
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
