@@ -63,11 +63,13 @@ func computeToleratedDelay(peers []Signals) time.Duration {
 // its process.
 func explainLateness(own Signals, peers []Signals) Reason {
 	switch {
+	case exceedsRetransmissions(own, peers, minRetransmissionShare, 1):
+		return Network
 	case own.QueueDelay >= minQueueDelay && exceedsMost(peers, func(p Signals) (bool, bool) {
 		return p.HasLoad, own.QueueDelay >= queueFactor*p.QueueDelay
 	}):
 		return CPU
-	case exceedsSyncs(own, peers, minSyncDuration/2, calmFactor):
+	case exceedsSyncs(own, peers, minSyncDuration, 1):
 		return Disk
 	default:
 		return Network

@@ -1,0 +1,19 @@
+# The creation of a table replaced slow voters, and emptied the relays
+
+**Found by** an independent test of 120 nodes on 5 cores. In its rolling restart, a node had 1.4 to 1.6 times the mean primaries.
+
+**Cause.** The restart was not it. The cluster's first table left two kinds of damage:
+
+- A new partition was promoted with a quorum. The primary's entries reached a slow third voter before its SEAL, so it answered MISSING, and after the stall timeout the manager replaced it by a copy on any node.
+  That made 508 and 968 copies, and the median node had 17 and 27 peers instead of 7.
+- About 11 nodes used twice the CPU time of the others in those 10 s, probably the 12 relays of the routing updates. They got the weight 0, and were still without primaries when the restart began.
+  A cell of 8 with one such node and one restarting node gives the others 1.33 times the mean.
+
+**Fix.** A new partition waits up to 3 s for all its voters. No weight changes while 256 reconfigurations are in flight, because the signals then show that work, and moves would add to it.
+Four later starts made 0, 115, 257 and 333 copies, the last two while another such cluster started on the same machine.
+
+**Cost.** A table is created at the pace of its slowest voters. It took 12.8 s against 12.2. A node that fails slowly during a long creation keeps its primaries until that ends.
+
+**Wrong guess.** A restarted node's first seconds would make it an outlier, so that the next batch would not wait for it. No log showed that.
+
+**Tests.** `TestCreationWaitsForSlowVoter` and `TestCreationOfLargeTableChangesNoWeight`.
