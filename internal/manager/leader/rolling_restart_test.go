@@ -153,6 +153,12 @@ func TestUpgradeFillsItsLastBatches(t *testing.T) {
 		var plan keelsonv1.PlanUpgradeResponse
 		c.invokeMethod("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{PendingNodes: pendingNames}, &plan)
 		pendingNames = slices.DeleteFunc(pendingNames, func(name string) bool { return slices.Contains(plan.Batches[0].Nodes, name) })
+		// The cells of a batch are unsettled while the next one is planned.
+		for _, n := range c.leader.nodes.All {
+			if n.PrimaryReturnDeadline = 0; slices.Contains(plan.Batches[0].Nodes, n.GetName()) {
+				n.PrimaryReturnDeadline = c.now + time.Minute
+			}
+		}
 	}
 	testutil.RequireValue(t, "the batch count", batchCount, nodeCount/batchSize)
 }
