@@ -217,7 +217,8 @@ func (o *operation) startCall(connected *connection, now time.Time, permit permi
 	o.request.TimeoutMs = uint32(min(max(o.deadline.Sub(now), 0)/time.Millisecond+1, math.MaxUint32))
 	o.applyPartitionLead()
 	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
-	return connected.startCall(o.ctx, &o.request, o.events, callStart{now: now, deadline: o.deadline, timeout: o.deadline.Sub(o.startTime), permit: permit})
+	start := callStart{now: now, deadline: o.deadline, timeout: o.deadline.Sub(o.startTime), permit: permit, isResumed: o.hasSearched}
+	return connected.startCall(o.ctx, &o.request, o.events, start)
 }
 
 // resetResponse presets the embedded messages, which UnmarshalVT then fills instead of allocating.

@@ -288,6 +288,14 @@ func TestReportOfPrimaryPausesConnection(t *testing.T) {
 	}
 }
 
+func TestResumedCallsStartNearRecentLoad(t *testing.T) {
+	w := MakeWindow()
+	now := addRounds(&w, 0, 1, RoundSample{})
+	if w.RecordResumedCall(); !w.HasRoom(now, 2*16+resumeLimit-1) || w.HasRoom(now, 2*16+resumeLimit) {
+		t.Errorf("the limit is %v with 16 calls in flight, expected %d", w.limit, 2*16+resumeLimit)
+	}
+}
+
 func TestOnlyCongestedConnectionLimitsLocates(t *testing.T) {
 	w := MakeWindow()
 	now := addRounds(&w, 0, 20, RoundSample{LossPercent: 50})

@@ -4,6 +4,7 @@ package overload_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -30,7 +31,9 @@ const (
 
 type phaseResult struct {
 	successCount, failureCount atomic.Int64
-	lastError                  atomic.Pointer[error]
+	// refusalCount is the part of failureCount with client.ErrResourceExhausted.
+	refusalCount atomic.Int64
+	lastError    atomic.Pointer[error]
 }
 
 // startPuts starts rate puts a second for duration, and returns without waiting for them.
@@ -44,6 +47,9 @@ func startPuts(ctx context.Context, calls *sync.WaitGroup, clients []*client.Cli
 			} else {
 				result.failureCount.Add(1)
 				result.lastError.Store(&err)
+				if errors.Is(err, client.ErrResourceExhausted) {
+					result.refusalCount.Add(1)
+				}
 			}
 		})
 	}
@@ -64,7 +70,7 @@ func startCluster(t testing.TB, queueDelay time.Duration) (*harness.Cluster, []*
 // headers, and the last second after the overload in which a put that started then has failed.
 func BenchmarkOverloadOfLinks(b *testing.B) {
 	const overloadSeconds, recoverySeconds = 30, 15
-	for _, queueDelay := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+	for _, queueDelay := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 200 * time.Millisecond} {
 		b.Run(queueDelay.String(), func(b *testing.B) {
 			_, clients := startCluster(b, queueDelay)
 			for b.Loop() {
@@ -89,7 +95,7 @@ func BenchmarkOverloadOfLinks(b *testing.B) {
 func TestOverloadOfLinksEndsWithItsCause(t *testing.T) {
 	// The pauses that other clusters cause would be correct verdicts.
 	harness.RunExclusively(t)
-	for _, queueDelay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond} {
+	for _, queueDelay := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(queueDelay.String(), func(t *testing.T) {
 			t.Parallel()
 			cluster, clients := startCluster(t, queueDelay)
