@@ -6,7 +6,7 @@ import (
 )
 
 // The garbage that may accumulate between two collections, as a percentage of the live heap and the arena.
-const minGarbagePercent, maxGarbagePercent = 20, 200
+const minGarbagePercent, maxGarbagePercent = 30, 200
 
 // minLiveBytes stands for the live heap before the first collection. The runtime assumes as much.
 const minLiveBytes = 4 << 20

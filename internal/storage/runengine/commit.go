@@ -72,7 +72,7 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 	}
 	var horizon partition.Horizon
 	if !change.IsChunk { // The base run holds no delete.
-		horizon = decodeProgress(change.Progress).ExpiryHorizon
+		horizon, _ = decodeProgress(change.Progress)
 	}
 	for row := range change.Rows {
 		deleteIfExpired(&row, horizon)

@@ -16,13 +16,13 @@ import (
 // deletedRatio of the range. Under a steady load a secondary merges at about that point anyway.
 const expiredShare = 1.0 / 3
 
-// decodeProgress returns an empty message for a record that is damaged.
-func decodeProgress(progress []byte) *wire.Progress {
-	decoded := &wire.Progress{}
+// decodeProgress returns zero values for a record that is damaged.
+func decodeProgress(progress []byte) (horizon partition.Horizon, isRetired bool) {
+	var decoded wire.Progress
 	if decoded.UnmarshalVT(progress) != nil {
-		decoded.Reset()
+		return nil, false
 	}
-	return decoded
+	return decoded.ExpiryHorizon, decoded.IsRetired
 }
 
 func deleteIfExpired(row *partition.Mutation, horizon partition.Horizon) {

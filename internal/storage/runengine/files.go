@@ -45,7 +45,7 @@ type dataFile struct {
 	holeCount int
 	// erasedBytes is the size of the blocks in those ranges. They stay part of liveBytes while any segment overlaps them.
 	erasedBytes int64
-	// toleratedBytes is the file's part of Engint.toleratedBytes.
+	// toleratedBytes is the file's part of fileTable.toleratedBytes.
 	toleratedBytes int64
 	// isSparse files get no further extent, and their segments are rewritten.
 	isSparse bool

@@ -244,7 +244,7 @@ func (r *sortedRun) appendSegments(added []segment) {
 // removeRanges returns a copy of runs in which the segments that isSelected accepts lack removed.
 func removeRanges(runs []sortedRun, removed keys.RangeSet, isSelected func(sequence uint64, candidate *segment) bool) []sortedRun {
 	if len(removed) == 0 {
-		return slices.Clone(runs)
+		return append(make([]sortedRun, 0, len(runs)+1), runs...)
 	}
 	result := make([]sortedRun, 0, len(runs)+1)
 	for _, original := range runs {
@@ -395,8 +395,8 @@ func (v *version) countSegment(counted *segment, sign, fileIndex int) int {
 // installLocked makes a new version current. Its time does not depend on the segments that stay.
 func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []byte) {
 	previous := p.current
-	decoded := decodeProgress(progress)
-	next := &version{runs: runs, progress: progress, horizon: decoded.ExpiryHorizon, isRetired: decoded.IsRetired}
+	next := &version{runs: runs, progress: progress}
+	next.horizon, next.isRetired = decodeProgress(progress)
 	next.absentItemCount = &p.policy.absentItemCount
 	next.referenceCount.Store(1)
 	next.files, next.expiringCount = slices.Clone(previous.files), previous.expiringCount

@@ -77,7 +77,7 @@ func (r rowRecord) getMutation() partition.Mutation {
 // A write overwrites the key's record, unless that is a session record. Only a scan puts the rows in order, so a
 // secondary does not pay for that.
 type memtable struct {
-	// arena holds chunks, slots and sessions until referenceCount, which counts the partition or its job and the reads, falls to 0.
+	// arena holds chunks, slots, sessions and sorted until referenceCount, which counts the partition or its job and the reads, falls to 0.
 	arena          *offheap.Arena
 	referenceCount atomic.Int32
 	// firstChunkBytes is 0 or a power of two.
@@ -96,6 +96,8 @@ type memtable struct {
 	sessions            []rowAddress
 	indexedSessionCount int
 	sessionBounds       sessionBounds
+	// sorted is the memory of the result of sortRows.
+	sorted []rowAddress
 	// changes holds the change records that no trim has removed. A feed trims several times a second.
 	changes []rowAddress
 	// sizeBytes is the memory in use, and dataBytes the size of the keys and values.
@@ -275,7 +277,8 @@ func (m *memtable) releaseReference() {
 	}
 	offheap.FreeWords(m.arena, m.slots)
 	offheap.FreeWords(m.arena, m.sessions)
-	m.chunks, m.slots, m.sessions = nil, nil, nil
+	offheap.FreeWords(m.arena, m.sorted)
+	m.chunks, m.slots, m.sessions, m.sorted = nil, nil, nil, nil
 }
 
 // iterateRecords yields the records that are not removed, in the order of their creation.

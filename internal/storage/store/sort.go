@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/dilworth-freight/keelson/internal/base/cpucache"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 )
 
 // A frozen memtable is sorted by the radix of orderedRow.words, which hold hashes and times. Only rows with equal words are
@@ -26,7 +27,8 @@ type sortScratch struct{ rows, buffer []orderedRow }
 
 var sortScratchPool = sync.Pool{New: func() any { return &sortScratch{} }}
 
-// sortRows returns the puts and deletes of a memtable that no longer changes, in key order.
+// sortRows returns the puts and deletes of a memtable that no longer changes, in key order. The result is valid until the
+// next call, or the release of the memtable.
 func (m *memtable) sortRows() []rowAddress {
 	scratch := sortScratchPool.Get().(*sortScratch)
 	defer sortScratchPool.Put(scratch)
@@ -45,7 +47,9 @@ func (m *memtable) sortRows() []rowAddress {
 		}
 	}
 	sortByWords(rows, scratch.buffer[:len(rows)], 0)
-	addresses := make([]rowAddress, len(rows))
+	offheap.FreeWords(m.arena, m.sorted)
+	m.sorted = offheap.AllocateWords[rowAddress](m.arena, max(len(rows), 1))
+	addresses := m.sorted[:len(rows)]
 	for index := range rows {
 		addresses[index] = rows[index].at
 	}
