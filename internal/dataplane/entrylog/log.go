@@ -18,6 +18,9 @@ const IndexBytesPerEntry = 8
 // Log indexes the entries (base.Index, getLastIndex()] of one replica in the shared WAL. It holds the payloads of a suffix only.
 type Log struct {
 	base *wire.LogBase
+	// baseIndex and lastRun repeat base.Index and the last of runs, which would each be a cache miss for most messages.
+	baseIndex id.Index
+	lastRun   numberRun
 	// positions[i] is the WAL position of entry base.Index+1+i. Positions rise with the index.
 	positions []id.Position
 	// runs holds the first index of each configuration number. The first run may start at or before the base.
@@ -43,14 +46,15 @@ type configurationEntry struct {
 
 // MakeLog returns a log without entries.
 func MakeLog(base *wire.LogBase) Log {
-	return Log{base: base, age: id.Time(base.Time), runs: []numberRun{{id.Index(base.Index), id.ConfigurationNumber(base.Number)}}}
+	run := numberRun{id.Index(base.Index), id.ConfigurationNumber(base.Number)}
+	return Log{base: base, baseIndex: run.first, lastRun: run, age: id.Time(base.Time), runs: []numberRun{run}}
 }
 
 // GetBase describes the last entry that the log no longer holds.
 func (l *Log) GetBase() *wire.LogBase { return l.base }
 
 // GetBaseIndex returns the index of GetBase.
-func (l *Log) GetBaseIndex() id.Index { return id.Index(l.base.Index) }
+func (l *Log) GetBaseIndex() id.Index { return l.baseIndex }
 
 // GetFirstIndex returns the base with which the partition's logs have started: 1, or the index of its parent's SPLIT entry.
 func (l *Log) GetFirstIndex() id.Index {
@@ -61,7 +65,7 @@ func (l *Log) GetFirstIndex() id.Index {
 func (l *Log) CountEntries() int { return len(l.positions) }
 
 // GetLastNumber returns the configuration number of the entry at GetLastIndex.
-func (l *Log) GetLastNumber() id.ConfigurationNumber { return l.runs[len(l.runs)-1].number }
+func (l *Log) GetLastNumber() id.ConfigurationNumber { return l.lastRun.number }
 
 // GetLastIndex returns the index of the last entry, or of the base.
 func (l *Log) GetLastIndex() id.Index { return l.GetBaseIndex() + id.Index(len(l.positions)) }
@@ -130,6 +134,9 @@ func (l *Log) FindFirstIndexOfNumber(index id.Index) id.Index { return l.findRun
 
 // findRun returns the run of index, which must be in [base, last].
 func (l *Log) findRun(index id.Index) numberRun {
+	if index >= l.lastRun.first {
+		return l.lastRun
+	}
 	run := len(l.runs) - 1
 	for l.runs[run].first > index {
 		run--
@@ -208,7 +215,8 @@ func (l *Log) addEntry(entry *wire.Entry, position id.Position) error {
 	l.sizes.addEntry(entry)
 	l.age = id.Time(entry.Time)
 	if number != lastNumber {
-		l.runs = append(l.runs, numberRun{index, number})
+		l.lastRun = numberRun{index, number}
+		l.runs = append(l.runs, l.lastRun)
 	}
 	return nil
 }
@@ -231,6 +239,7 @@ func (l *Log) removeUncachedFrom(index id.Index) {
 	l.positions = l.positions[:index-l.GetBaseIndex()-1]
 	l.sizes.removeFrom(index)
 	l.runs = slices.DeleteFunc(l.runs, func(run numberRun) bool { return run.first >= index })
+	l.lastRun = l.runs[len(l.runs)-1]
 	l.configurations = slices.DeleteFunc(l.configurations, func(entry configurationEntry) bool { return entry.index >= index })
 }
 
@@ -261,5 +270,5 @@ func (l *Log) AdvanceBase(base *wire.LogBase) {
 	l.runs = slices.DeleteFunc(l.runs, func(run numberRun) bool { return run.first <= index })
 	l.runs = slices.Insert(l.runs, 0, numberRun{index, id.ConfigurationNumber(base.Number)})
 	l.configurations = slices.DeleteFunc(l.configurations, func(entry configurationEntry) bool { return entry.index <= index })
-	l.base = base
+	l.base, l.baseIndex, l.lastRun = base, index, l.runs[len(l.runs)-1]
 }

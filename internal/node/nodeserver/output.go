@@ -48,6 +48,14 @@ func appendUnique[T comparable](targets []T, target T) []T {
 
 func (o *output) addFlusher(target flusher) { o.flushers = appendUnique(o.flushers, target) }
 
+// findConn returns nil unless flushers has the connection of a client at index.
+func (o *output) findConn(index int) (conn *transport.Conn) {
+	if index < len(o.flushers) {
+		conn, _ = o.flushers[index].(*transport.Conn)
+	}
+	return conn
+}
+
 func (o *output) flushAndRelease() {
 	o.flushMessages()
 	outputPool.Put(o)
@@ -67,7 +75,14 @@ func (o *output) flushMessages() {
 		n.startLoads(o.loads)
 		n.loop.submitReads()
 	}
-	for _, target := range o.flushers {
+	for index, target := range o.flushers {
+		// A write takes long enough for the cache misses of the next ones.
+		if conn := o.findConn(index + 2); conn != nil {
+			conn.Prefetch()
+		}
+		if conn := o.findConn(index + 1); conn != nil {
+			conn.PrefetchSocket()
+		}
 		target.Flush()
 	}
 	if len(o.replicaResponses) > 0 {

@@ -21,7 +21,9 @@ const (
 
 // Conn is a connection that has completed the handshake. Its methods are goroutine-safe, and only ReadFrames blocks.
 type Conn struct {
-	socket   *socket
+	socket *socket
+	// direct is that of socket.
+	direct   *directConn
 	remote   *wire.Hello
 	identity *security.Identity
 	version  uint32
@@ -56,7 +58,7 @@ type Conn struct {
 func newConn(s *socket, local, remote *wire.Hello, config *Config) *Conn {
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	return &Conn{
-		socket: s, remote: remote, version: min(local.MaxVersion, remote.MaxVersion), limits: &config.Limits, poller: config.Poller,
+		socket: s, direct: s.direct, remote: remote, version: min(local.MaxVersion, remote.MaxVersion), limits: &config.Limits, poller: config.Poller,
 		inputPolicy: selectPolicy(remote.Role), outputPolicy: selectPolicy(local.Role), lifetime: lifetime, cancel: cancel,
 		allocateExtent: config.AllocateExtent, awaitCore: config.AwaitCore,
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 )
 
@@ -48,6 +49,8 @@ type Index struct {
 	Range keys.Range
 	// blocks holds the first hash (8 bytes) and the end offset (4) of each block.
 	blocks []byte
+	// firstHash and lastHash are those of the first and the last block.
+	firstHash, lastHash uint64
 	// separators holds the number (4 bytes) of each block that has a suffix, and the end (4) of that in suffixes.
 	separators, suffixes []byte
 	// itemFilter may be empty, and then rejects no key.
@@ -81,6 +84,7 @@ func DecodeIndex(encoded []byte, descriptor Descriptor) (*Index, error) {
 	if !isValid {
 		return nil, fmt.Errorf("%w: the index is malformed", ErrInvalid)
 	}
+	x.firstHash, x.lastHash = x.getFirstHash(0), x.getFirstHash(x.CountBlocks()-1)
 	return x, nil
 }
 
@@ -196,12 +200,12 @@ func (x *Index) countBlocksBelow(key []byte, minCount int, isInclusive bool) int
 		return order > 0 || order == 0 && !isInclusive
 	}
 	// The end of a scan of one partition key is usually in the block of its start.
-	if minCount == x.CountBlocks() || isAbove(minCount) {
+	if minCount == x.CountBlocks() || !isInclusive && isAbove(minCount) {
 		return minCount
 	}
 	// Hashes are uniform, so the result is near its interpolation. A search there touches few cache lines.
-	low, high := minCount+1, x.CountBlocks()
-	for position, step := x.interpolateBlock(hash, minCount), 4; low <= position && position < high; step *= 2 {
+	low, high := minCount, x.CountBlocks()
+	for position, step := max(x.interpolateBlock(hash), low), 4; low <= position && position < high; step *= 2 {
 		if isAbove(position) {
 			high, position = position, position-step
 		} else {
@@ -211,15 +215,16 @@ func (x *Index) countBlocksBelow(key []byte, minCount int, isInclusive bool) int
 	return low + sort.Search(high-low, func(offset int) bool { return isAbove(low + offset) })
 }
 
-// interpolateBlock estimates the number of the block of hash, from firstBlock on.
-func (x *Index) interpolateBlock(hash uint64, firstBlock int) int {
+// interpolateBlock estimates the number of the block of hash.
+func (x *Index) interpolateBlock(hash uint64) int {
+	// The error of the first step is usually below prefetchedCount blocks.
+	const prefetchedCount = 16
 	lastBlock := x.CountBlocks() - 1
-	blocksPerHash := float64(lastBlock-firstBlock) / (float64(x.getFirstHash(lastBlock)-x.getFirstHash(firstBlock)) + 1)
-	estimate := firstBlock
-	// The second step corrects the first.
-	for range 2 {
-		distance := (float64(hash) - float64(x.getFirstHash(estimate))) * blocksPerHash
-		estimate = int(min(max(float64(estimate)+distance, float64(firstBlock)), float64(lastBlock)))
+	blocksPerHash := float64(lastBlock) / (float64(x.lastHash-x.firstHash) + 1)
+	moveEstimate := func(estimate int, estimateHash uint64) int {
+		return int(min(max(float64(estimate)+(float64(hash)-float64(estimateHash))*blocksPerHash, 0), float64(lastBlock)))
 	}
-	return estimate
+	estimate := moveEstimate(0, x.firstHash)
+	cpucache.PrefetchBytes(x.blocks[max(estimate-prefetchedCount, 0)*blockEntryBytes:], 2*prefetchedCount*blockEntryBytes)
+	return moveEstimate(estimate, x.getFirstHash(estimate))
 }
