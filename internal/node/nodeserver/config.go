@@ -133,8 +133,8 @@ func (c *Config) getMemoryBudget() tuning.MemoryBudget {
 		ArenaBytes: c.getStoreBytes(),
 		SpareBytes: max(min(c.MemoryBytes/12, c.MemoryBytes-executableBytes-c.getAllocatedBytes()), 0),
 		// A collection starts well below the heap's limit. On a machine that is short of CPU time, large values allocate
-		// 50 MiB during one.
-		GarbageBytes: c.getSpareBytes() / 5,
+		// 50 MiB during one. Without the minimum, one rack's failover would start several collections in a small heap.
+		GarbageBytes: max(c.getSpareBytes()/5, c.MemoryBytes/24),
 	}
 }
 

@@ -48,3 +48,10 @@ func TestMemoryBudgetCoversTheExecutable(t *testing.T) {
 func TestSmallestMemoryBudgetCoversTheExecutable(t *testing.T) {
 	knownbug.ExpectFailure(t, checkResidentBytes(minMemoryBytes))
 }
+
+func TestSmallBudgetLeavesRoomForGarbage(t *testing.T) {
+	config := Config{MemoryBytes: 128 << 20}
+	if garbageBytes := config.getMemoryBudget().GarbageBytes; garbageBytes < 4<<20 {
+		t.Errorf("a budget of 128 MiB allows %d bytes of garbage, expected at least 4 MiB", garbageBytes)
+	}
+}
