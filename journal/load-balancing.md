@@ -82,9 +82,8 @@ A node under a CPU quota still backs off, because it saturates during the rise. 
 
 ## Limits
 
-- A new leader forgets the weights. A node that lacks CPU time only with its primaries gets them back, and loses them again after about 10 s.
+[Late acknowledgements](late-acknowledgements.md) have since added a signal for one saturated shard and for inbound loss, and a new leader keeps the weights.
+
 - A weight rises by trial. Where one more primary is too much, the trial repeats after 2, 8 and then every 32 minutes, unless the node is 70% busy.
-- The busy share is the mean of the loop's threads, so one saturated shard of a node with many cores moves nothing.
-- Only a node's own retransmissions count, so loss in the inbound direction alone goes unnoticed.
 - The cost of a workflow's timers and messages belongs to no partition.
 - A slow node with a hot partition keeps it, if no other voter would be clearly cheaper.

@@ -43,7 +43,7 @@ A fake cluster of 1,000 nodes and 100,000 partitions ran the real leader, while 
 
 In that run, on a loaded machine, the weights took 8 ms of each tick of 100 ms, and balancing 5 ms.
 
-## Seen, and not fixed
+## Seen, and fixed later
 
 If a starved node needs longer than the stall timeout to create a replica of a new table, the manager replaces it by a copy on any node. With 120 processes on 5 cores, 660 to 980 of 30,000 replicas were copied, and the median
-node had over 20 peers instead of 7. Release 0.4.0 copied 590.
+node had over 20 peers instead of 7. Release 0.4.0 copied 590. [A new partition now waits for all its voters](bugs/slow-voter-of-new-partition-is-replaced.md).

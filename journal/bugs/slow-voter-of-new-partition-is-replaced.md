@@ -12,8 +12,11 @@
 **Fix.** A new partition waits up to 3 s for all its voters. No weight changes while 256 reconfigurations are in flight, because the signals then show that work, and moves would add to it.
 Four later starts made 0, 115, 257 and 333 copies, the last two while another such cluster started on the same machine.
 
+At that test's `--memory 128MiB`, a collection also started after 1.3 MB of garbage, and collections took a third of the CPU time of a rack's failover. The limit is now at least a 24th of the budget, which is 4 MiB more there.
+In three alternating pairs on a busy machine, the start took 5.6 to 6.1 s against 10.3 to 12.1, with no copy, and the failover 0.64 to 0.74 s against 0.89 to 1.22.
+
 **Cost.** A table is created at the pace of its slowest voters. It took 12.8 s against 12.2. A node that fails slowly during a long creation keeps its primaries until that ends.
 
 **Wrong guess.** A restarted node's first seconds would make it an outlier, so that the next batch would not wait for it. No log showed that.
 
-**Tests.** `TestCreationWaitsForSlowVoter` and `TestCreationOfLargeTableChangesNoWeight`.
+**Tests.** `TestCreationWaitsForSlowVoter`, `TestCreationOfLargeTableChangesNoWeight` and `TestSmallBudgetLeavesRoomForGarbage`.
