@@ -268,7 +268,7 @@ func (e *Engine) deleteFiles() (hasDeleted bool, err error) {
 		if file.isDamaged.Load() {
 			e.quarantineFile(formatFileName(file.number), file.sizeBytes)
 		} else {
-			err = errors.Join(err, ignoreAbsence(e.options.FS.Remove(e.files.getPath(file.number))))
+			err = errors.Join(err, ignoreAbsence(e.files.removeFile(file, &e.options)))
 		}
 		e.statistics.fileCount.Add(-1)
 		e.mutex.Lock()
@@ -278,6 +278,20 @@ func (e *Engine) deleteFiles() (hasDeleted bool, err error) {
 		e.mutex.Unlock()
 	}
 	return len(obsolete) > 0, errors.Join(err, e.deleteQuarantinedFiles())
+}
+
+// removeFile leaves the disk to other work for about two thirds of the time that it takes to free a large file.
+func (t *fileTable) removeFile(file *dataFile, options *Options) error {
+	const minGradualBytes, maxPause = 4 << 20, 5 * time.Millisecond
+	remover, isGradual := t.fileSystem.(wal.GradualRemover)
+	if !isGradual || file.sizeBytes < minGradualBytes {
+		return t.fileSystem.Remove(t.getPath(file.number))
+	}
+	start := options.GetTime()
+	return remover.RemoveGradually(t.getPath(file.number), func() {
+		options.Sleep(min(2*(options.GetTime()-start), maxPause))
+		start = options.GetTime()
+	})
 }
 
 func ignoreAbsence(err error) error {
