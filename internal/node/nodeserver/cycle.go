@@ -16,8 +16,6 @@ const (
 	// While threads run local cycles, one of them starts a full cycle after each fullCycleInterval. It bounds the wait of
 	// the work whose own thread is parked, or has lost its processor.
 	fullCycleInterval = 250 * time.Microsecond
-	// A sync waits for at most maxSyncIntervalFactor intervals of the loop, and so not at all without pacing.
-	maxSyncIntervalFactor = 4
 )
 
 // loopThread is one goroutine of the eventLoop.
@@ -251,31 +249,11 @@ func (t *loopThread) flushOutput() {
 		t.mutex.Unlock()
 	}
 	if isLast {
-		t.spaceSyncs()
 		t.output.peers.flushToNetwork(t.node)
 	}
 	t.output.flushMessages()
 	t.queueSources(t.unfinished)
 	t.unfinished = t.unfinished[:0]
-}
-
-// spaceSyncs leaves the cycle's sync to a later cycle if the last one has started less than syncInterval ago.
-func (t *loopThread) spaceSyncs() {
-	syncInterval := t.syncInterval.Load()
-	if syncInterval == 0 || !t.output.peers.wakesSyncLoop {
-		return
-	}
-	now := t.node.getMonotonicTime()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if now-t.syncTime >= syncInterval {
-		t.syncTime = now
-		return
-	}
-	t.output.peers.wakesSyncLoop, t.deferred.wakesSyncLoop = false, true
-	if !t.hasDeferred.Swap(true) {
-		t.deferTime = now
-	}
 }
 
 // awaitCycle returns when the next cycle is due, or false at once if this thread is not needed for it. It is called
@@ -334,7 +312,6 @@ func (t *loopThread) updatePace() time.Duration {
 	}
 	t.interval.Store(interval)
 	t.helpDelay.Store(t.pacer.GetHelpDelay())
-	t.syncInterval.Store(min(t.pacer.GetSyncInterval(), maxSyncIntervalFactor*interval))
 	return interval
 }
 

@@ -72,8 +72,8 @@ type eventLoop struct {
 	// These change under mutex. activeSlots has a bit for each thread in a cycle.
 	activeSlots         atomic.Uint64
 	waiter, parkedCount atomic.Int32
-	// interval, helpDelay and syncInterval are the pacer's at the end of the last full cycle.
-	interval, helpDelay, syncInterval atomicDuration
+	// interval and helpDelay are the pacer's at the end of the last full cycle.
+	interval, helpDelay atomicDuration
 	// helpTime is the time of the last poll of all groups, or wake-up of a parked thread.
 	helpTime atomicDuration
 	// fullCycleTime is the time at which a thread last decided on a full cycle.
@@ -91,8 +91,6 @@ type eventLoop struct {
 	// deferred is the output that waits for the end of a paced cycle's execution, since deferTime.
 	deferred  peerOutput
 	deferTime time.Duration
-	// syncTime is the time at which a cycle last started a sync, while syncInterval is not 0.
-	syncTime time.Duration
 	// waitDeadline is the time at which a blocked waiter wakes by itself.
 	waitDeadline time.Duration
 	parked       []*loopThread
