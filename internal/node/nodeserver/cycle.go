@@ -93,13 +93,6 @@ func (t *loopThread) runFullCycle(start time.Duration) (hadWork bool) {
 	hadWork = t.runShards(start, allShards) || hadWork
 	t.executingCount.Add(-1)
 	t.flushOutput()
-	if t.interval.Load() != 0 && len(t.groups) == 1 && t.node.getMonotonicTime()-start > 700*time.Microsecond {
-		t.queueSources(t.pollAllGroups(0))
-		for t.readBatch(&t.groups[0], true, noDeadline) {
-		}
-		t.runShards(t.node.getMonotonicTime(), allShards)
-		t.flushOutput()
-	}
 	return hadWork
 }
 

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -34,8 +33,6 @@ type peerBatch struct {
 const (
 	// messageOverheadBytes approximates the memory of a decoded message apart from its payload.
 	messageOverheadBytes = 256
-	// prefetchedMessageCount is the number of messages whose cache misses overlap.
-	prefetchedMessageCount = 16
 	// maxEncodedBytes bounds peerBatch.encoded. A message below minEncodedBytes rarely has an entry.
 	minEncodedBytes, maxEncodedBytes = 128, 64 << 10
 )
@@ -92,22 +89,11 @@ func (b *peerBatch) decodeMessage(message *wire.PeerMessage, encoded []byte) err
 }
 
 func (b *peerBatch) deliverToShard(runner *shardRunner) {
-	for rest := b.byShard[runner.index]; len(rest) > 0; rest = rest[min(len(rest), prefetchedMessageCount):] {
-		group := rest[:min(len(rest), prefetchedMessageCount)]
-		for _, message := range group {
-			cpucache.PrefetchValue(message)
-		}
-		runner.shard.PrefetchReplicas(group)
-		b.deliverMessages(runner, group)
-	}
-	b.releaseReference()
-}
-
-func (b *peerBatch) deliverMessages(runner *shardRunner, messages []*wire.PeerMessage) {
-	for _, message := range messages {
+	for _, message := range b.byShard[runner.index] {
 		runner.recordReplication(message)
 		runner.shard.HandleMessage(b.peer, message)
 	}
+	b.releaseReference()
 }
 
 func (b *peerBatch) releaseReference() {
