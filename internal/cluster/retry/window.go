@@ -1,9 +1,6 @@
 package retry
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // journal/overload-signals.md has the measurements behind these values.
 const (
@@ -47,9 +44,8 @@ type Window struct {
 	threshold float64
 	// inFlightCount is that of the latest sample.
 	inFlightCount int
-	// minDelay is the lowest RoundSample.NetworkDelay.
-	minDelay   time.Duration
-	roundStart time.Duration
+	base          baseDelay
+	roundStart    time.Duration
 	// followsCut is true if the round began with a cut.
 	followsCut bool
 	// resumeTime ends the pause of a limit below 1.
@@ -77,11 +73,11 @@ type RoundSample struct {
 }
 
 // MakeWindow returns the Window of a first connection, which limits nothing until it meets congestion.
-func MakeWindow() Window { return Window{limit: maxWindowLimit, minDelay: math.MaxInt64} }
+func MakeWindow() Window { return Window{limit: maxWindowLimit, base: makeBaseDelay()} }
 
 // MakeSuccessor returns the Window of the connection that replaces this one's.
 func (w *Window) MakeSuccessor() Window {
-	return Window{limit: min(w.limit, reconnectLimit), minDelay: w.minDelay}
+	return Window{limit: min(w.limit, reconnectLimit), base: w.base}
 }
 
 // HasRoom reports whether another call may start.
@@ -142,8 +138,9 @@ func (s *RoundSample) computeLoad(queueDelay time.Duration) (load, floor float64
 
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
-	w.minDelay, w.inFlightCount = min(w.minDelay, sample.NetworkDelay), sample.InFlightCount
-	load, floor := sample.computeLoad(sample.NetworkDelay - w.minDelay)
+	w.inFlightCount = sample.InFlightCount
+	base := w.base.addSample(now, sample.NetworkDelay, w.limit == maxWindowLimit)
+	load, floor := sample.computeLoad(sample.NetworkDelay - base)
 	switch {
 	case load > 1:
 		usedLimit := min(w.limit, max(float64(sample.InFlightCount), minUnreportedLimit))

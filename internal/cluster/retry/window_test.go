@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/node/backlog"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
 // linkModel is one link with an unbounded FIFO queue, as TCP makes it look, and clients with an open loop. A call that
@@ -286,6 +287,25 @@ func TestReportOfPrimaryPausesConnection(t *testing.T) {
 			t.Errorf("after %+v the limit is %v, expected %v", report, w.limit, minWindowLimit)
 		}
 	}
+}
+
+func TestDelayCountsOnlyBesideCongestionAndAboveRecentMinimum(t *testing.T) {
+	longer, congested := RoundSample{NetworkDelay: 110 * time.Millisecond}, RoundSample{NetworkDelay: 110 * time.Millisecond, WasCongested: true}
+	for longerRoundCount, expectedLimit := range map[int]float64{10: 1, 120: maxWindowLimit} {
+		w := MakeWindow()
+		now := addRounds(&w, addRounds(&w, 0, 1, RoundSample{}), longerRoundCount, longer)
+		testutil.RequireValue(t, "the limit on a longer path", w.limit, maxWindowLimit)
+		addRounds(&w, now, 200, congested)
+		testutil.RequireValue(t, fmt.Sprintf("the limit beside congestion after %d rounds", longerRoundCount), w.limit, expectedLimit)
+	}
+}
+
+func TestUndeliveredCallStopsGrowthOfQueue(t *testing.T) {
+	w := MakeWindow()
+	w.RecordUndeliveredCall(maxQueueDelay, 0, modelTimeout, 10)
+	testutil.RequireValue(t, "the limit at the target", w.limit, maxWindowLimit)
+	w.RecordUndeliveredCall(2*maxQueueDelay, 0, modelTimeout, 10)
+	testutil.RequireValue(t, "the limit above the target", w.limit, 10)
 }
 
 func TestResumedCallsStartNearRecentLoad(t *testing.T) {

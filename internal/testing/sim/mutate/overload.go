@@ -23,6 +23,9 @@ var _ = registerMutants([]mutant{
 	{name: "own-delay-pauses-connection", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeNeverPausesConnection", edits: []edit{{
 		"cluster/retry/window.go", "if reportedLoad > 1 {", "if true {",
 	}}},
+	{name: "base-delay-follows-queue", testPackage: "cluster/retry", test: "TestDelayCountsOnlyBesideCongestionAndAboveRecentMinimum", edits: []edit{{
+		"cluster/retry/window.go", "w.limit == maxWindowLimit", "true",
+	}}},
 	{name: "oldest-call-is-always-next", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
 		"cluster/retry/wait_policy.go", "oldestAge > oldestTimeout/2", "false",
 	}}},
