@@ -276,9 +276,6 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 		if waiting.hasPermit && c.tick-waiting.startTick > permitTicks && waiting.startTime < c.window.deliveredTime {
 			c.releasePermitLocked(waiting)
 		}
-		if waiting.hasPermit && waiting.startTime >= c.window.deliveredTime {
-			c.window.control.RecordUndeliveredCall(now, waiting.startTime, waiting.timeout, c.window.permitCount)
-		}
 		if waiting.id == 0 || waiting.delayed {
 			continue
 		}

@@ -110,21 +110,10 @@ func (w *Window) NeedsSample(now, startTime time.Duration) bool {
 	return startTime >= w.roundStart || !w.followsCut && now-startTime > backlogTarget
 }
 
-// RecordUndeliveredCall takes a call that has not been seen to reach the node. The queue must not grow until its response.
-func (w *Window) RecordUndeliveredCall(now, startTime, timeout time.Duration, inFlightCount int) {
-	if now-startTime > getQueueTarget(timeout) {
-		w.limit = min(w.limit, max(float64(inFlightCount), minUnreportedLimit))
-	}
-}
-
-func getQueueTarget(timeout time.Duration) time.Duration {
-	return min(max(timeout/2, minQueueDelay), maxQueueDelay)
-}
-
 // computeLoad returns the highest ratio of a signal to its target, and the lowest limit that the signals justify.
 func (s *RoundSample) computeLoad(queueDelay time.Duration) (load, floor float64) {
 	reportedLoad := max(float64(s.Backlog)/float64(backlogTarget), float64(s.LossPercent)/lossTargetPercent)
-	target, floor := getQueueTarget(s.Timeout), minUnreportedLimit
+	target, floor := min(max(s.Timeout/2, minQueueDelay), maxQueueDelay), minUnreportedLimit
 	if s.WasCongested {
 		target, floor = min(target, congestedQueueDelay), 1
 	}

@@ -300,14 +300,6 @@ func TestDelayCountsOnlyBesideCongestionAndAboveRecentMinimum(t *testing.T) {
 	}
 }
 
-func TestUndeliveredCallStopsGrowthOfQueue(t *testing.T) {
-	w := MakeWindow()
-	w.RecordUndeliveredCall(maxQueueDelay, 0, modelTimeout, 10)
-	testutil.RequireValue(t, "the limit at the target", w.limit, maxWindowLimit)
-	w.RecordUndeliveredCall(2*maxQueueDelay, 0, modelTimeout, 10)
-	testutil.RequireValue(t, "the limit above the target", w.limit, 10)
-}
-
 func TestResumedCallsStartNearRecentLoad(t *testing.T) {
 	w := MakeWindow()
 	now := addRounds(&w, 0, 1, RoundSample{})
