@@ -95,7 +95,7 @@ func BenchmarkOverloadOfLinks(b *testing.B) {
 func TestOverloadOfLinksEndsWithItsCause(t *testing.T) {
 	// The pauses that other clusters cause would be correct verdicts.
 	harness.RunExclusively(t)
-	for _, queueDelay := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond} {
+	for _, queueDelay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(queueDelay.String(), func(t *testing.T) {
 			t.Parallel()
 			cluster, clients := startCluster(t, queueDelay)

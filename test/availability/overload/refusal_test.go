@@ -105,6 +105,16 @@ func TestHealRefusesNoNewCall(t *testing.T) {
 	requireNoRefusal(t, clients)
 }
 
+// The links stay capped. BenchmarkOverloadOfLinks has the goodput, which needs a quiet machine.
+func TestOverloadOfShortQueuesRefusesNoLaterCall(t *testing.T) {
+	cluster, clients := startLightCluster(t)
+	var calls sync.WaitGroup
+	cluster.LimitBandwidth(2*linkBytesPerSecond, 5*time.Millisecond, cluster.ListNodes()...)
+	startPuts(t.Context(), &calls, clients, 4*maxRate, 5*time.Second)
+	calls.Wait()
+	requireNoRefusal(t, clients)
+}
+
 // dialWithDelay connects through a proxy that delays the requests without limiting their rate.
 func dialWithDelay(ctx context.Context, network, address string, delay *atomic.Int64) (net.Conn, error) {
 	listener, err := (&net.ListenConfig{}).Listen(ctx, network, "127.0.0.1:0")
