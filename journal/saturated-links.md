@@ -4,6 +4,8 @@ All runs are of real processes on 8 cores of a 32-core VM that other jobs kept b
 six nodes whose links `tbf` caps at 10 Mbit/s with a queue of 200 ms, BBR, 32 clients, `keelson bench -w tracking-cold` with a timeout of 5 s,
 at half the peak, three times the peak, and half again. Each figure is one run, with an overload of 14 or 30 s.
 
+The window that this file describes has been [replaced](overload-signals.md).
+
 ## Problem
 
 At 88f09be, goodput fell to 1%, 27 healthy nodes were declared dead, and most calls still failed a minute after the overload.
