@@ -82,7 +82,7 @@ The first window saw neither a delay nor a backlog there, so retransmission time
 ## Costs
 
 - The excess of a lasting overload fails after 7/8 of its timeout instead of at once, and holds its caller's memory until then. At most 8,192 calls wait for one limit.
-- The network's queue is longer, because nothing reacts before TCP does. In the model it reaches 290 to 390 ms behind a buffer of 200 ms; the first window stayed below 250.
+- The network's queue is longer, because nothing reacts before TCP does. In the model it reaches 290 to 330 ms behind a buffer of 200 ms; the first window stayed below 250.
 - After an overload, the waiting calls keep the link full for up to one timeout. New calls pass them, but had a median of 0.4 to 0.6 s on the link of 10 Mbit/s.
 - A primary on congested links is replaced only by the manager's weights, no longer by its own report after 6 s.
 - Clients of 0.5.0 no longer get `quorum_delay_ms`, and act on the backlog alone. That was not measured.
