@@ -102,6 +102,8 @@ A lowest limit of 4 instead of 16 calls for a shedding node gave 82%, with more 
 - The 2 s of `was_congested` and a path that has just grown can still throttle a client to one call, as in the first table. The base delay now follows a path within 10 s, which was added after those runs.
 - With a few calls on each of hundreds of connections, no window is full after a heal, so new calls cannot pass the old ones. On 500 machines that were 80% busy, 0.8% of the calls of the next 5 s failed, half of them in the first second.
   The cluster served 1.5 times its usual rate for 3 s. That run had the reports, but not the last two kept steps. A limit across a client's connections was not tried.
+- The first second of an overload can bring a wrong verdict, as before. With four times the peak, and 15 clusters on six cores, 9 of 48 onsets had one, and 8 of 48 before this change. A target of 100 ms for the client's own delay had 8,
+  and 200 ms more for a watcher on a congested link had 8. Neither was kept. The overloads of the first table had none.
 
 ## Replaced tests
 
