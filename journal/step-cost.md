@@ -64,7 +64,7 @@ None of the following was built, and each gain is an estimate from these profile
 costs 1.18, 1.16 and 1.44 times as much, and cost 1.37, 1.21 and 1.20 before. The load of the machine lowers that ratio, which was 1.9 on a quiet one.
 The [three changes of its records](requests.md#cost) would save about a fifth. The rest is the timeout, a durable timer that the goal did not count.
 
-**`shipment-steps`** has no large part. For each step the nodes write 15 KB of WAL, flush 3.5 KB, merge 7.8 KB and allocate 10 KB, and two steps in three activate their workflow with a cold read.
+**`shipment-steps`** has [since become cheaper](cold-steps.md). It had no large part. For each step the nodes write 15 KB of WAL, flush 3.5 KB, merge 7.8 KB and allocate 10 KB, and two steps in three activate their workflow with a cold read.
 
 | Change | Gain | What stands in the way |
 |---|---|---|

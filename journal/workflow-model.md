@@ -55,7 +55,7 @@ The expected gain was 3 to 5%, the share of the read itself. The rest is presuma
 which is built only when something reads. What remains in the profile: applying entries to the row cache 25%, system calls
 20%, and the workflow engine with its proposals 25%, mostly cache misses on the first touch of an activation.
 
-The first call of an idle workflow pays a confirmation round before its step. Skipping it on a recently confirmed primary
+The first call of an idle workflow pays a confirmation round before its step, which [now overlaps with its load](cold-steps.md#each-change). Skipping it on a recently confirmed primary
 would be safe for commits, but a stale primary could then start new activations with numbers below those already running.
 It was not tried.
 

@@ -13,7 +13,7 @@ const probationDivisor = 8
 // idleSet holds the instances that have an activation and no work.
 //
 // If more workflows run than it can hold, most are unloaded before their next step, and meanwhile each garbage collection
-// marks them. Those that have not yet been reused then get only a small part of the limit (journal/step-cost.md).
+// marks them. Those that have not yet been reused then get only a small part of the limit (journal/cold-steps.md).
 type idleSet struct {
 	// Both lists are ordered by the time of the last use. probation has the instances that are idle for the first time.
 	probation, protected intrusive.List[*Instance]
