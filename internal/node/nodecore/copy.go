@@ -18,18 +18,20 @@ const (
 	// After each copyRatePeriod the rate changes by a factor of copyRateStep for each percent by which the slow requests
 	// differ from 1% of all, so that they are 1% on average. It rises only if it has delayed a chunk or a third of it was used.
 	copyRatePeriod                  = 250 * time.Millisecond
-	copyRateStep, minCopyRateFactor = 1.03, 0.8
+	copyRateStep, minCopyRateFactor = 1.07, 0.8
 	// After rampDelay without a decrease, the rate is far below its limit, and rises by rampFactor instead. After twice that
 	// time it rises as at the start.
 	rampDelay, rampFactor = 3 * time.Second, 1.1
 	// Until more than startSlowPercent of a period's requests are slow, the rate rises by startFactor after each startPeriod.
-	// That step is then undone.
+	// It then falls below what was used, by the square root of that factor.
 	startSlowPercent, startFactor, startPeriod = 3, 2, 100 * time.Millisecond
-	// A failover slows requests for about a second, just when its repair begins. After restartDelay without a decrease, a rate
-	// below the initial one therefore starts again, at most once in restartInterval.
+	// A failover slows requests for up to a second, just when its repair begins. In the first restartDelay, that only pauses
+	// the first two steps of the start. After restartDelay without a decrease, a rate below the initial one starts again, at
+	// most once in restartInterval.
 	restartDelay, restartInterval = time.Second / 2, time.Minute
 	// The rate stays above that of the manager's repair deadline, unless 1% of the requests take distressLatency.
-	distressLatency = 250 * time.Millisecond
+	// It returns there by floorFactor in each period.
+	distressLatency, floorFactor = 250 * time.Millisecond, 1.03
 	// A node that has shed a request in the last sheddingMemory falls to minCopyRate, and pauses after each chunk for
 	// sheddingPause. If it still sheds after maxSheddingPause, the copies are not the cause, and the pauses end.
 	sheddingMemory, sheddingPause, maxSheddingPause = time.Second, 2 * time.Second, time.Minute
@@ -64,8 +66,8 @@ type copyPacer struct {
 	// floor is the lowest rate in this period.
 	floor      float64
 	isStarting bool
-	// decreaseTime is that of the last decrease, and nextRestartTime the earliest of another start.
-	decreaseTime, nextRestartTime time.Duration
+	// startTime is that of the first start, decreaseTime that of the last decrease, and nextRestartTime the earliest of another start.
+	startTime, decreaseTime, nextRestartTime time.Duration
 	// reservedUntil is, for each transfer.CopyDirection, the end of the time that the chunks have paid for.
 	reservedUntil [2]time.Duration
 	periodStart   time.Duration
@@ -144,9 +146,10 @@ func (p *copyPacer) adjustRate(now time.Duration) {
 	usedRate := float64(max(p.periodBytes[0], p.periodBytes[1])) / max(now-p.periodStart, 1).Seconds()
 	switch {
 	case p.rate == 0 || now >= p.periodStart+maintenanceInterval:
-		p.rate, p.isStarting, distressPercent = initialCopyRate, true, 0
+		p.rate, p.isStarting, p.startTime, distressPercent = initialCopyRate, true, now, 0
+	case p.isStarting && factor < 1 && now < p.startTime+restartDelay && p.rate <= startFactor*initialCopyRate:
 	case p.isStarting && slowPercent > startSlowPercent:
-		p.rate, p.isStarting, p.decreaseTime = p.rate/startFactor, false, now
+		p.rate, p.isStarting, p.decreaseTime = min(p.rate, max(usedRate, p.rate/startFactor))/math.Sqrt(startFactor), false, now
 	case factor < 1:
 		p.rate, p.decreaseTime = p.rate*factor, now
 	case !p.hasDelayed && usedRate <= p.rate/3:
@@ -181,7 +184,7 @@ func (p *copyPacer) updateFloor(isDistressed bool) {
 	case p.rate >= repairRate:
 		p.floor = repairRate
 	default:
-		p.floor = min(max(p.floor, p.rate)*copyRateStep, repairRate)
+		p.floor = min(max(p.floor, p.rate)*floorFactor, repairRate)
 	}
 	p.floor = max(p.floor, minCopyRate)
 }

@@ -167,3 +167,11 @@ func TestLatencyOfEndedBulkLoadIsNotUsual(t *testing.T) {
 	n.runFor(5*time.Second, true)
 	requireRate(t, n.runFor(10*time.Second, true), 0.7*harmlessRate, harmlessRate)
 }
+
+func TestShortFailoverOnlyPausesStart(t *testing.T) {
+	n := newPacedNode(0)
+	n.runFor(300*time.Millisecond, true)
+	n.harmlessRate = 1 << 40
+	n.runFor(400*time.Millisecond, true)
+	requireRate(t, n.runFor(100*time.Millisecond, true), 200<<20, 1<<30)
+}
