@@ -29,6 +29,9 @@ const (
 	// the first two steps of the start. After restartDelay without a decrease, a rate below the initial one starts again, at
 	// most once in restartInterval.
 	restartDelay, restartInterval = time.Second / 2, time.Minute
+	// Beside requests, a rate above twice the initial one falls by saturationFactor while the process uses more than maxUtilization
+	// of its cores. The latency shows that only after some periods, in which the rate would double.
+	maxUtilization, saturationFactor = 0.8, 0.95
 	// The rate stays above that of the manager's repair deadline, unless 1% of the requests take distressLatency.
 	// It returns there by floorFactor in each period.
 	distressLatency, floorFactor = 250 * time.Millisecond, 1.03
@@ -55,6 +58,8 @@ type copyPacer struct {
 	// maxReceiveRate is Limits.CopyBytesPerSecond.
 	maxReceiveRate float64
 	sumLatencies   func() [requestClassCount]latencyHistogram
+	// getUtilization is Config.GetUtilization.
+	getUtilization func() float64
 
 	// repairRate is wire.HeartbeatResponse.RepairRate.
 	repairRate atomic.Uint64
@@ -119,7 +124,7 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyD
 
 // measureSlowPercents ends a period. It returns the percentages of the requests that are slow, and that take distressLatency,
 // each for its worst class.
-func (p *copyPacer) measureSlowPercents(now time.Duration) (slowPercent, distressPercent float64) {
+func (p *copyPacer) measureSlowPercents(now time.Duration) (slowPercent, distressPercent float64, hasRequests bool) {
 	// One slow request among a few is no evidence.
 	const minRequestCount = 100
 	for class, totals := range p.sumLatencies() {
@@ -131,23 +136,28 @@ func (p *copyPacer) measureSlowPercents(now time.Duration) (slowPercent, distres
 		if p.rate != 0 && p.rate <= negligibleRate && state.addControlPeriod(now, &totals) {
 			p.isStarting = true
 		}
-		slowBucket := findLatencyBucket(getBucketStart(state.getReferenceBucket(now)+slowBucketCount+1) + slowMargin)
+		hasRequests = hasRequests || totals.countSince(&state.periodTotals, 0) > 0
+		slowBucket := findLatencyBucket(getBucketStart(state.getReferenceBucket(now)+slowBucketCount+1)+slowMargin) + 1
 		slowPercent = max(slowPercent, measurePercent(slowBucket))
 		distressPercent = max(distressPercent, measurePercent(max(slowBucket, findLatencyBucket(distressLatency))))
 		state.periodTotals = totals
 	}
-	return slowPercent, distressPercent
+	return slowPercent, distressPercent, hasRequests
 }
 
 func (p *copyPacer) adjustRate(now time.Duration) {
 	previousRate := p.rate
-	slowPercent, distressPercent := p.measureSlowPercents(now)
+	slowPercent, distressPercent, hasRequests := p.measureSlowPercents(now)
+	isSaturated := hasRequests && p.getUtilization != nil && p.getUtilization() > maxUtilization
 	factor := max(math.Pow(copyRateStep, 1-slowPercent), minCopyRateFactor)
 	usedRate := float64(max(p.periodBytes[0], p.periodBytes[1])) / max(now-p.periodStart, 1).Seconds()
 	switch {
 	case p.rate == 0 || now >= p.periodStart+maintenanceInterval:
 		p.rate, p.isStarting, p.startTime, distressPercent = initialCopyRate, true, now, 0
 	case p.isStarting && factor < 1 && now < p.startTime+restartDelay && p.rate <= startFactor*initialCopyRate:
+	case isSaturated && p.rate > startFactor*initialCopyRate:
+		p.rate = min(p.rate, max(usedRate, p.rate/startFactor)) * min(factor, saturationFactor)
+		p.isStarting, p.decreaseTime = false, now
 	case p.isStarting && slowPercent > startSlowPercent:
 		p.rate, p.isStarting, p.decreaseTime = min(p.rate, max(usedRate, p.rate/startFactor))/math.Sqrt(startFactor), false, now
 	case factor < 1:

@@ -175,3 +175,12 @@ func TestShortFailoverOnlyPausesStart(t *testing.T) {
 	n.runFor(400*time.Millisecond, true)
 	requireRate(t, n.runFor(100*time.Millisecond, true), 200<<20, 1<<30)
 }
+
+func TestCopyLeavesCPUTimeToRequests(t *testing.T) {
+	const requestUtilization, bytesPerCoreSecond = 0.4, 400 << 20
+	n := newPacedNode(1 << 40)
+	n.pacer.getUtilization = func() float64 { return requestUtilization + n.pacer.rate/bytesPerCoreSecond }
+	n.runFor(time.Second, true)
+	const limit = (maxUtilization - requestUtilization) * bytesPerCoreSecond
+	requireRate(t, n.runFor(10*time.Second, true), 0.9*limit, 1.1*limit)
+}

@@ -30,6 +30,8 @@ type Config struct {
 	Limits     Limits
 	Driver     Driver
 	Directory  Directory
+	// GetUtilization, which may be nil, returns the part of its cores that the process has just used. It does not block.
+	GetUtilization func() float64
 	// ChecksInvariants has the effect of the build tag "invariants".
 	ChecksInvariants bool
 	// Random is used only under the agent's lock.
@@ -81,6 +83,7 @@ func New(config Config) *Node {
 	}
 	n.connectParts()
 	n.copyPacer.maxReceiveRate, n.copyPacer.sumLatencies = float64(config.Limits.CopyBytesPerSecond), n.sumLatencies
+	n.copyPacer.getUtilization = config.GetUtilization
 	n.clusterID.Store(identity.ClusterID)
 	n.clusterVersion.Store(uint32(identity.FormatVersion))
 	return n

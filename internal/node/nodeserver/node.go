@@ -173,7 +173,8 @@ func (n *node) recoverCore() error {
 			ExpectedClusterID: n.config.ClusterID,
 		},
 		ShardCount: n.getShardCount(), Driver: coreDriver{n}, Directory: directory, Logger: n.logger,
-		Limits: limits, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		GetUtilization: n.loop.pacer.GetUtilization,
+		Limits:         limits, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return n.core.Recover()
 }

@@ -58,7 +58,7 @@ const (
 // responses are later. The Pacer therefore tries the opposite mode for one window now and then, and paces only while
 // that does not lower the request rate. journal/event-loop.md has the measurements.
 //
-// Only GetBackgroundCores and Copies are safe for concurrent use.
+// Only GetBackgroundCores, GetUtilization and Copies are safe for concurrent use.
 type Pacer struct {
 	Copies CopyYielder
 
@@ -91,7 +91,9 @@ type Pacer struct {
 	pauseCredit time.Duration
 	isPaused    atomic.Bool
 
-	backgroundShare atomic.Int64
+	// sharedUtilization has the bits of processUtilization.
+	sharedUtilization atomic.Uint64
+	backgroundShare   atomic.Int64
 	// busyDeadline is the time, in Unix nanoseconds, until which background work is limited.
 	busyDeadline atomic.Int64
 }
@@ -231,6 +233,7 @@ func (p *Pacer) recordCPUTime(now time.Time, cpuTime, cycleTime, elapsed time.Du
 	weight := min(float64(elapsed)/float64(4*paceWindow), 1)
 	p.processUtilization += weight * (float64(cpuTime)/float64(elapsed)/p.quota.limitCores(p.coreCount) - p.processUtilization)
 	p.cycleUtilization += weight * (float64(cycleTime)/float64(elapsed)/float64(p.coreCount) - p.cycleUtilization)
+	p.sharedUtilization.Store(math.Float64bits(p.processUtilization))
 	wasBusy := now.UnixNano() < p.busyDeadline.Load()
 	if p.processUtilization > busyUtilization || wasBusy && p.processUtilization > busyUtilization/2 {
 		p.busyDeadline.Store(now.Add(8 * paceWindow).UnixNano())
@@ -305,3 +308,6 @@ func (p *Pacer) GetBackgroundCores() float64 {
 	}
 	return float64(share) / 1000 * p.quota.limitCores(p.coreCount)
 }
+
+// GetUtilization returns the part of its cores that the process has used in about the last 100 ms.
+func (p *Pacer) GetUtilization() float64 { return math.Float64frombits(p.sharedUtilization.Load()) }
