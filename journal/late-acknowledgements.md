@@ -67,8 +67,39 @@ Those 50 traces of 208 s were then replayed through the real leader, on 96 nodes
 
 A longer integration is better than a higher threshold, because it selects the hosts that stay slow. A quicker return only adds moves. The last row leaves a recovered node idle for 2 minutes, and was not chosen.
 
+## Results
+
+On 500 machines at `92bf0eb0`, whose hosts stole 19%, 9,230 primaries of 40,176 moved in 180 s of steady load. That is 0.38 a partition in 5 minutes, so fewer moves than before in all, but not for each partition.
+During the upgrade, 7 to 12% of the nodes had the weight 0, and none had more than 1.9 times the mean primaries. [The large run](where-the-time-goes-at-scale.md) has the calls.
+
+Some nodes there kept their primaries at 5 to 8 times the median delay for 30 s, probably because emptied peers had raised the tolerated delay. The upgrade's traces were replayed in the same way, on 248 nodes:
+
+| Rules | Primaries' time above 60 ms; above 120 | Nodes at the weight 0 | Moves of a partition in 5 minutes |
+|---|---|--:|--:|
+| No weights | 6.0; 1.4% | 0 | 0 |
+| Own signals only | 3.0; 0.47% | 6% | 0.74 |
+| **The present rules** | 2.2; 0.41% | 10% | 0.54 |
+| The real run | 2.0; 0.26% | 7 to 12% | |
+| Half of the bound | 1.9; 0.36% | 11% | 0.54 |
+| The square of the excess, up to 60 s | 2.0; 0.33% | 11% | 0.47 |
+| That, without the bound | 1.6; 0.31% | 16% | 0.53 |
+
+No variant gained more than a quarter, so the rules that ran on the real machines stayed.
+
+Long pauses gain little, because the node's own signals already found them. Two of 16 processes were stopped for 30 and 45% of the time under 6,400 ops/s, in three runs alternating with `e52fa8eb` on a shared machine. No call failed.
+
+| | `e52fa8eb` | Now |
+|---|---|---|
+| p99 of the first 45 s; from 15 s on | 8.6 to 9.1 ms; 2 | 6.0 to 6.4 ms; 2 |
+| Moves | 160 | 160 |
+| Primaries of the two nodes, 8 s after the loss of a rack and the leader | 30, 63, 69 | 0, 0, 0 |
+
 ## What stands in the way
 
+- **A rack's failover with the leader took 1.42 s** on the 500 machines, against the goal of 1 s. The verdict came after 0.41 s, and 95% had a primary at about 1.0. Only a tenth had one at 0.8 s, and status requests of that period waited up to 0.5 s,
+  which suggests that the leader's machine was behind with its packets; that was not confirmed. The last ones need three exchanges with a slow voter, and 1% of the calls took over 200 ms even before the fault.
+  Probes by the followers could save the new leader 100 ms, and were not built.
+- **A node that starves within seconds fails calls before its verdict,** which takes 5 to 10 s at the delays of those machines.
 - **Primaries do not stop moving while the hosts change.** They stop under constant faults (`TestPrimariesLeavePausedHostsAndStay`). Otherwise the tail and the moves trade against each other, as in the table.
 - **An episode of 20 s cannot be avoided** by a verdict that needs several seconds. Even the failed version left a quarter of the time above 40 ms.
 - **A generator on a slow machine** delays its own calls, and a partition with two slow voters waits for one of them.
@@ -78,5 +109,5 @@ A longer integration is better than a higher threshold, because it selects the h
 
 ## The upgrade's batches
 
-A batch can take one node of a cell. Taking the cells with the most pending nodes first gives a model of 496 nodes 21 batches, the minimum, against 22. The model does not reproduce the real tail of seven small batches, so it
-cannot show that this removes it.
+A batch can take one node of a cell. Taking the cells with the most pending nodes first gives a model of 496 nodes 21 batches, the minimum, against 22. The model does not reproduce the real tail of seven small batches.
+The next upgrade of 500 machines still ended with batches of 10, 4 and 1 nodes, and its last tenth took 41 s of 181, against 61 of 220.

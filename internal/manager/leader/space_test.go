@@ -1,11 +1,13 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -176,4 +178,17 @@ func TestEvictionKeepsSpread(t *testing.T) {
 	// The last node is the only one of its zone.
 	c.runWithDisks(time.Minute, []fakeDisk{{1000, 0}, {1000, 0}, {1000, 0}, {1000, 0}, {1000, 930}}, getOneByte)
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesTotal, copyCount)
+}
+
+// A lack of inodes, or a quota that statfs does not report, makes a disk full although it has free blocks.
+func TestReplicasLeaveFullDiskWithFreeBlocks(t *testing.T) {
+	c := startCluster(t, 4, 4, 40, view.Options{})
+	c.nodes[0].heartbeat.DiskFull = true
+	initialCount := c.countReplicas(0)
+	c.runWithDisks(2*time.Minute, slices.Repeat([]fakeDisk{{1000, 0}}, 4), getOneByte)
+	var violation error
+	if count := c.countReplicas(0); count >= initialCount {
+		violation = fmt.Errorf("the full node has %d replicas, expected fewer than %d", count, initialCount)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
