@@ -70,7 +70,7 @@ A longer integration is better than a higher threshold, because it selects the h
 ## Results
 
 On 500 machines at `92bf0eb0`, whose hosts stole 19%, 9,230 primaries of 40,176 moved in 180 s of steady load. That is 0.38 a partition in 5 minutes, so fewer moves than before in all, but not for each partition.
-During the upgrade, 7 to 12% of the nodes had the weight 0, and none had more than 1.9 times the mean primaries. [The large run](where-the-time-goes-at-scale.md) has the calls.
+During the upgrade, 7 to 12% of the nodes had the weight 0, and none had more than twice the mean primaries. [The large run](where-the-time-goes-at-scale.md) has the calls.
 
 Some nodes there kept their primaries at 5 to 8 times the median delay for 30 s, probably because emptied peers had raised the tolerated delay. The upgrade's traces were replayed in the same way, on 248 nodes:
 
