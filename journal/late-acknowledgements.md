@@ -98,7 +98,7 @@ Long pauses gain little, because the node's own signals already found them. Two 
 
 - **A rack's failover with the leader took 1.42 s** on the 500 machines, against the goal of 1 s. The verdict came after 0.41 s, and 95% had a primary at about 1.0. Only a tenth had one at 0.8 s, and status requests of that period waited up to 0.5 s,
   which suggests that the leader's machine was behind with its packets; that was not confirmed. The last ones need three exchanges with a slow voter, and 1% of the calls took over 200 ms even before the fault.
-  Probes by the followers could save the new leader 100 ms, and were not built.
+  A second such failover [repeated itself beside a starved voter](bugs/slow-voter-repeats-failovers.md). Probes by the followers could save the new leader 100 ms, and were not built.
 - **A node that starves within seconds fails calls before its verdict,** which takes 5 to 10 s at the delays of those machines.
 - **Primaries do not stop moving while the hosts change.** They stop under constant faults (`TestPrimariesLeavePausedHostsAndStay`). Otherwise the tail and the moves trade against each other, as in the table.
 - **An episode of 20 s cannot be avoided** by a verdict that needs several seconds. Even the failed version left a quarter of the time above 40 ms.

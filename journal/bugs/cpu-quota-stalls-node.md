@@ -21,6 +21,7 @@ The first two grow with the data, so the later measurement was worse with or wit
 | And the allocation, two runs | 67,000; 75,000 | 35 to 55 ms | 39 and 38; 198 and 260 ms |
 | And the truncation | 67,000 | 30 ms | 143; 55 ms |
 
+With all three, the test passed three runs on 7 cores: 36, 28 and 34 ms before the fault, and 35, 37 and 31 after it.
 The load is 40% of each run's peak. Seconds with a checkpoint still have a p99 of 80 to 180 ms: its steps take a sixth of the quota.
 
 **Wrong guess.** [Load balancing](../load-balancing.md) blamed the allocation of WAL segments, which was a tenth of the time in `fallocate`.

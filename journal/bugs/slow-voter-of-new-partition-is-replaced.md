@@ -14,6 +14,7 @@ Four later starts made 0, 115, 257 and 333 copies, the last two while another su
 
 At that test's `--memory 128MiB`, a collection also started after 1.3 MB of garbage, and collections took a third of the CPU time of a rack's failover. The limit is now at least a 24th of the budget, which is 4 MiB more there.
 In three alternating pairs on a busy machine, the start took 5.6 to 6.1 s against 10.3 to 12.1, with no copy, and the failover 0.64 to 0.74 s against 0.89 to 1.22.
+The test then passed three runs on 7 cores, with 1.2 times the mean primaries, no copy, and an upgrade of 48 to 54 s.
 
 **Cost.** A table is created at the pace of its slowest voters. It took 12.8 s against 12.2. A node that fails slowly during a long creation keeps its primaries until that ends.
 

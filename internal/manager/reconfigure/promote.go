@@ -127,6 +127,9 @@ func (rc *Reconfigurer) promotePair(p *view.Partition, a *view.Attempt, choice p
 	doublingCount := min(p.Task.FailureCount, promotion.CountPairFailures(p.Task, choice.Pair)+1)
 	a.ReadyTimeout = retry.DoubleDelay(minPromoteTimeout, doublingCount, maxPromoteTimeout)
 	a.ReadyTimeout = max(a.ReadyTimeout, min(promotionSyncCount*findLongestSync(a), maxPromoteTimeout))
+	if rc.nodes.NeedsSlowVoter(p, primary.Node) {
+		a.ReadyTimeout = max(a.ReadyTimeout, slowVoterTimeout)
+	}
 	if choice.IsDelayed() {
 		a.ReadyTimeout = min(a.ReadyTimeout, max(minPromoteTimeout, choice.Delay.Deadline-rc.term.Now))
 	}

@@ -19,6 +19,8 @@ const (
 	// maxPromoteTimeout.
 	minPromoteTimeout = time.Second
 	maxPromoteTimeout = 8 * time.Second
+	// slowVoterTimeout is the time that a promotion or a stalled primary gets if its quorum needs a slow node.
+	slowVoterTimeout = 5 * time.Second
 	// busyInterval is the time after a node's last answer for which it counts as working through a backlog.
 	busyInterval = 500 * time.Millisecond
 	// The first ImmediateRetryCount failed attempts are repeated at once. The delay of later ones doubles from

@@ -52,7 +52,11 @@ type replacement struct {
 
 // RecordStall takes a STALLED response of the primary of p.
 func (st *StallLimiter) RecordStall(p *view.Partition) {
-	st.work.GetTask(p).StallTime = st.term.Now
+	t := st.work.GetTask(p)
+	if st.term.Now >= t.StallTime+StallValidity {
+		t.StallStartTime = st.term.Now
+	}
+	t.StallTime = st.term.Now
 	st.stallTimes[p.Primary] = st.term.Now
 	if st.CountStalledNodes() >= max(minStalledNodeCount, len(st.nodes.All)/stalledNodeDivisor) {
 		st.widespreadUntil = st.term.Now + widespreadDuration
@@ -69,6 +73,7 @@ func (st *StallLimiter) IsStalled(p *view.Partition) bool {
 		return st.nodes.IsReachable(m) && st.nodes.GetNode(m.Node).ReachableSince+StallValidity <= t.StallTime
 	}
 	return st.term.Now < t.StallTime+StallValidity && state.HasMajority(p.Voters, isEstablished) &&
+		(t.StallTime >= t.StallStartTime+slowVoterTimeout || !st.nodes.NeedsSlowVoter(p, p.Primary)) &&
 		(t.FailureCount == 0 ||
 			st.term.Now >= t.FailureTime+retry.DoubleDelay(StallValidity/2, t.FailureCount, maxStallDelay))
 }

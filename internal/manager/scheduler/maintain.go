@@ -107,6 +107,8 @@ func (mt *Maintainer) MaintainPartition(p *view.Partition) {
 		mt.work.WakeAt(p, t.FailureTime+reconfigure.FailureMemory)
 	} else if mt.term.Now < t.PinEnd {
 		mt.work.WakeAt(p, t.PinEnd)
+	} else if stallEnd := t.StallTime + reconfigure.StallValidity; mt.term.Now < stallEnd {
+		mt.work.WakeAt(p, stallEnd)
 	} else if !isLeaving && !isChanging && t.MoveTarget == 0 && t.Split == nil &&
 		len(t.ObsoleteReplicas)+len(t.AbandonedReplicas) == 0 {
 		mt.work.ReleaseTask(p)
@@ -167,8 +169,11 @@ func (mt *Maintainer) mustMovePrimary(p *view.Partition) bool {
 		n := mt.nodes.GetNode(m.Node)
 		return isFast(m) && n.CanLead() && n.HasRoomForPrimary()
 	}
+	// A move that needs the slow node itself pauses the partition for several of its delays, and its calls still wait for it.
+	isOther := func(m state.Member) bool { return isWritable(m) && m.Node != p.Primary }
 	return (c.IsLeaving || c.IsFull && p.HasQuorum(isWritable) ||
-		c.IsSlow && (p.HasQuorum(isFast) || slices.ContainsFunc(p.Voters, hasRoom))) && mt.nodes.CanMovePrimary(p, p.Primary)
+		c.IsSlow && (p.HasQuorum(isFast) || p.HasQuorum(isOther) && slices.ContainsFunc(p.Voters, hasRoom))) &&
+		mt.nodes.CanMovePrimary(p, p.Primary)
 }
 
 // postponeHandover reports whether the primary's node is stopping and it is not yet the turn of p, which is then woken.

@@ -316,6 +316,14 @@ func (ns *NodeSet) RecordNodeNames(stores []*wire.ListedStore) {
 	}
 }
 
+// NeedsSlowVoter reports whether each reachable quorum of p includes a slow node other than primary. That node explains a lack
+// of progress, and another primary would wait for it too.
+func (ns *NodeSet) NeedsSlowVoter(p *Partition, primary id.Node) bool {
+	return !p.HasQuorum(func(m state.Member) bool {
+		return ns.IsReachable(m) && (m.Node == primary || !ns.GetNode(m.Node).Condition.IsSlow)
+	})
+}
+
 // CanMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
 func (ns *NodeSet) CanMovePrimary(p *Partition, from id.Node) bool {
 	return p.HasQuorum(ns.IsReachable) && slices.ContainsFunc(p.Voters, func(m state.Member) bool {

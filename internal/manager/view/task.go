@@ -32,8 +32,8 @@ type Task struct {
 
 	// IsDeposed is true if the primary of the current configuration has reported that it no longer is.
 	IsDeposed bool
-	// StallTime is the time of the primary's latest STALLED response.
-	StallTime time.Duration
+	// StallTime is the time of the primary's latest STALLED response, and StallStartTime that of the first in a row.
+	StallTime, StallStartTime time.Duration
 	// FailureCount counts the recent failed attempts and stalls, the last of them at FailureTime.
 	FailureCount int
 	FailureTime  time.Duration

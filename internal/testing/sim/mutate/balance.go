@@ -44,6 +44,15 @@ var _ = registerMutants([]mutant{
 	{name: "lost-weight-is-unbounded", test: "TestLateAcknowledgementVerdicts", testPackage: "manager/weight", edits: []edit{
 		{"manager/weight/lateness.go", "lostWeight += p.LostWeight", ""},
 	}},
+	{name: "stall-ignores-slow-voter", test: "TestPrimaryThatWaitsForSlowVoterIsReplacedOnlyAfterLongStall", testPackage: "manager/leader", edits: []edit{
+		{"manager/reconfigure/stall.go", "!st.nodes.NeedsSlowVoter(p, p.Primary)", "true"},
+	}},
+	{name: "promotion-ignores-slow-voter", test: "TestPromotionThatNeedsSlowVoterIsNotRepeated", testPackage: "manager/leader", edits: []edit{
+		{"manager/reconfigure/promote.go", "rc.nodes.NeedsSlowVoter(p, primary.Node)", "false"},
+	}},
+	{name: "move-needs-slow-source", test: "TestNoMoveFromSlowNodeThatQuorumNeeds", testPackage: "manager/leader", edits: []edit{
+		{"manager/scheduler/maintain.go", "isWritable(m) && m.Node != p.Primary", "isWritable(m)"},
+	}},
 	{name: "lossy-node-keeps-primaries", focus: "balance", edits: []edit{
 		{"manager/scheduler/maintain.go", "c.IsSlow && (p.HasQuorum(isFast)", "false && (p.HasQuorum(isFast)"},
 	}},
