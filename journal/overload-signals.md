@@ -37,6 +37,8 @@ With a floor of 1, 1,536 connections hold nearly a second of calls in the networ
 **Shedding alone was not built.** A refused put has already crossed the link, and three times the peak of them fills it. gRPC callers, who only get refusals, had [77%](saturated-links.md#other-clients).
 A report is the same statement of the node, made before the queue is long and without wasting a call. The node still sheds from a backlog of 250 ms.
 
+With an overload of 30 s and a minute of observation, the link of 10 Mbit/s had 99, 98 and 99%, and that of 40 Mbit/s 86% in one run. None had a reconfiguration, a wrong verdict or a second with failures afterwards.
+
 ## The reports
 
 | Field | Meaning | Why a pause or a longer path does not cause it |
@@ -89,12 +91,21 @@ The first window saw neither a delay nor a backlog there, so retransmission time
 
 ## Lack of CPU time
 
-Six nodes share one core, and get three times their peak for 30 s. e52fa8eb had 77% of the goodput, and failed 3,400 calls from 43 to 60 s after the overload. This build had 83, 79 and 87%, the last with 14 s,
-and failed no call that started more than 2 s after it.
+Six nodes share one core, and get three times their peak for 30 s, and then half of it for a minute. **The goals of 80% and of a recovery within 5 s are missed.** These runs had cores of their own, on a shared machine.
 
-Those late failures are no remnant of the overload in the client: 38 s without an error precede them, and the limit of a shedding node ends after 0.9 s. In both builds the p99 at half the peak swings between 40 ms and about a second,
-so the core is near saturation. The peak is measured in 6 s, on shipments of 4 events and before any merge. The overload then adds about 10 events to each. In a profile of the overload, the core was never idle, and 9% of it went into zeroing
-new pages. When such a swing made a node shed, the old client refused calls after 2.5 s, and from then on after 0.6 s. What causes each swing was not traced.
+| Build | Peak, calls/s | Goodput | Failed calls that started after the overload |
+|---|--:|--:|---|
+| e52fa8eb | 41,809 | 77% | 14,900 in 4 s, and 3,400 from 43 to 60 s |
+| Reports | 40,625 | 83% | None |
+| Reports, observed for 25 s | 47,549 | 79% | 2,600 in 2 s |
+| Reports | 52,028 | 74% | The last after 58 s |
+| Reports. Other jobs took the cores near the end | 39,274 | 99% | The last after 45 s |
+
+The goodput is 32,000 to 39,000 in all of them; it is the measured peak that varies. That peak is taken in 6 s, before any flush, on shipments of 4 events. The overload adds about 10 events to each, and includes a flush of all data.
+
+The late failures are a second overload, and no remnant of the first in the client. In the last run, one node's counters stood still for 45 s after the overload: no flush, no merge, and 340 shed calls against 46,000 before. It shed again when its next flush
+began. The six nodes flush at about the same time, since their logs grow equally, and each paces that work as if it had a core. The core was not idle in a profile of that time. At half the peak, the p99 is already 130 to 250 ms before any overload.
+What stands in the way is the pacing of flushes on a shared core. The control, the same writes without an overload, was not run.
 A lowest limit of 4 instead of 16 calls for a shedding node gave 82%, with more shed calls, and was not kept.
 
 ## Still open
@@ -102,6 +113,8 @@ A lowest limit of 4 instead of 16 calls for a shedding node gave 82%, with more 
 - The 2 s of `was_congested` and a path that has just grown can still throttle a client to one call, as in the first table. The base delay now follows a path within 10 s, which was added after those runs.
 - With a few calls on each of hundreds of connections, no window is full after a heal, so new calls cannot pass the old ones. On 500 machines that were 80% busy, 0.8% of the calls of the next 5 s failed, half of them in the first second.
   The cluster served 1.5 times its usual rate for 3 s. That run had the reports, but not the last two kept steps. A limit across a client's connections was not tried.
+- Sparse clients resend too much to a node that sheds. On 500 machines, a saturated node with 2,200 calls a second shed 6,400 a second for 10 s, and a refusal costs as much there as a read. Each client had 4 calls a second for it,
+  far below the lowest limit of 16 and the retry budget. By counting, a call that fails makes about 11 attempts. A pause after a shed call, as the window has, was not tried.
 - The first second of an overload can bring a wrong verdict, as before. With four times the peak, and 15 clusters on six cores, 9 of 48 onsets had one, and 8 of 48 before this change. A target of 100 ms for the client's own delay had 8,
   and 200 ms more for a watcher on a congested link had 8. Neither was kept. The overloads of the first table had none.
 
