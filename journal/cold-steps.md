@@ -108,4 +108,4 @@ Each gain is an estimate from the profile.
 - A higher price for large rows alone took the model from 2.56 misses only to 2.05. The repeated reads of one event had to count once.
 - One of the local runs, of the build without the new cache policy, fell behind at 3,000 steps/s a core with a median of 1.4 s. The machine's load average was above 100, and the cause was not examined.
 - An intermediate build collapsed at 5,000 steps/s a core on a slow host, where it saturated at 3,700: it shed 3.4 requests for each step, at 800 µs. With competing processes on the nodes' cores
-  and the later changes to the clients' window, the cost under overload stayed at 182 µs. The first case was not run again.
+  and the later changes to the clients' window, overload cost 182 µs and 0.5 shed requests a step in one run, and 231 µs and 1.6 in one of the last build, which then recovered. The first case was not run again.
