@@ -24,7 +24,7 @@ node on the disk rose from 37 to over 70, and the load fell to 4 to 20 MB/s. A p
 **A secondary's runs have no limit.** Only the primary's count slows a load. With the fix, a secondary on the busy disk still reached over 160 runs beside two nodes on tmpfs, and its node
 then refused writes to its own primaries for 6 s. In a faster load it reached 530. Its merges, which wait for each read of 128 KiB, were hardly faster than its flushes. That is not fixed, and it
 [failed a call in a split of 20 GB](split-node.md#measurements), which made such a secondary a primary. If the secondary refused entries instead, all its partitions would lag. Two remedies are untried:
-a secondary reports its congestion so that the primary slows the load, or a congested node admits writes at a low rate instead of none.
+a secondary reports its congestion so that the primary slows the load, or a congested node admits writes at a low rate instead of none. [A later fix](bugs/bulk-load-outruns-merges.md) combines them.
 
 **A follower that had left the primary's cache barely gained.** It got 64 entries for each read of the WAL, and 512 KiB for each round trip with a sync: about 50,000 entries or 50 MB a second.
 In one bulk load a follower ended over 1.5 GB behind, and each delay of the other one was then a delay of the partition. A read now takes up to 1,024 adjacent entries, and the window grows to 4 MiB while
@@ -113,6 +113,8 @@ Just after the preload 40% of the chunks are rows, because the small runs are ab
 **So the encoding of rows stands in the way first.** Sending the blocks of small runs as they are would remove it, but needs filters that can be cut. Even without rows and merges,
 3.5 ms would remain, half of it for sockets and for the copy that each side makes of a frame.
 Under load, the requests take 0.35 to 0.4 of the core, and 100 MB/s would take at least 0.45 more. The controller stops well before that, at its target for the p99.
+
+[Later work](slices-in-copies.md) removed that encoding.
 
 **A lower priority did not help.** The threads that encode chunks got a time slice of 20 ms, so that Linux lets any other thread preempt them. The four runs on tmpfs above alternated: 64 and 64 MB/s without it, and
 43 and 18 with it. The usual p99 was 8 to 13 ms even there, so noise may hide a gain. The commit "Give the threads of large loads a long time slice" has the code.

@@ -59,7 +59,7 @@ These are single runs of `--partitions 1 --splits 3`, so the first split has the
 | 18,700, at commit `cba0b04b` | the same | **A call failed** with `resource_exhausted` | | |
 
 The last run shows how a split causes that failure. The preload had left the secondary on the disk with 263 runs, and it still had 166 a minute later. The split made it a child's primary, and it refused that child's writes.
-[That is not fixed](large-replicas.md#writes-refused-with-too-many-writes-wait-for-replication).
+[That was fixed later](bugs/bulk-load-outruns-merges.md).
 
 The splits added no space. The end is 7 s and 15 s after the last split, so it includes what merges had yet to free.
 
