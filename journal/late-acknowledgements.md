@@ -105,6 +105,7 @@ Long pauses gain little, because the node's own signals already found them. Two 
 - **A generator on a slow machine** delays its own calls, and a partition with two slow voters waits for one of them.
 - **A node that is silent for 350 ms is still declared dead.** Until its next message it equals a dead one, so any later verdict is a slower failover. Its kernel's TCP acknowledgements would tell a starved process from a
   dead machine, but not from a paused machine or a hung process. The verdict costs calls less than waiting would.
+- **An inbound loss of 5% gave no verdict** in one local run, whose p99 rose from 3.6 to 8.7 ms. The delay probably stayed below its minimum. A saturated shard was not tried, and shedding is still no signal of its own.
 - **A lack of inodes or quota moves no replica.** The node's capacity is unknown then, so it would be emptied, stop being full, and be filled again.
 
 ## The upgrade's batches

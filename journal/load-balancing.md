@@ -82,8 +82,9 @@ A node under a CPU quota still backs off, because it saturates during the rise. 
 
 ## Limits
 
-[Late acknowledgements](late-acknowledgements.md) have since added a signal for one saturated shard and for inbound loss, and a new leader keeps the weights.
+[Late acknowledgements](late-acknowledgements.md) have since added a signal that peers measure, and a new leader keeps the weights.
 
 - A weight rises by trial. Where one more primary is too much, the trial repeats after 2, 8 and then every 32 minutes, unless the node is 70% busy.
+- One saturated shard, or loss in the inbound direction alone, counts only if it delays the node's acknowledgements by over 8 ms on average.
 - The cost of a workflow's timers and messages belongs to no partition.
 - A slow node with a hot partition keeps it, if no other voter would be clearly cheaper.
