@@ -65,7 +65,7 @@ The machines and the load of the first column differ, so it does not isolate the
 
 In B, the rack's partitions without a primary fell to 7 after 2.3 s, and rose again to 46. In the repair, the list of operations showed why: up to 32 reconfigurations at a time had the reason "stalled primary" and took seconds.
 A healthy primary stalled because its only other voter was starved. The manager replaced it, and then moved the primary back, and both steps needed that voter.
-[The fix](load-balancing.md) has not run at this size.
+[The fix](bugs/slow-voter-repeats-failovers.md) has not run at this size.
 
 ## The runs on 50 machines
 

@@ -11,3 +11,5 @@ The suspicion was an unfinished preload. Commit 2d6563a ran on one machine with 
 
 So an unfinished preload gives this symptom, and no acknowledged key was missing. That cannot prove what happened in the original run.
 `scale load` already refuses to start unless every preload has succeeded, so nothing was changed.
+
+A [later run on 500 machines](../tail-at-full-size.md) read back the status and every event of all 9.92 million preloaded shipments, after the loss of a rack and its repair. None was absent. `TestVerifyPreloadDetectsEachLostItem` shows that this check can fail.
