@@ -40,13 +40,17 @@ func (s *Service) requestRestore(ctx context.Context, invocation *wire.Invocatio
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.restoreSelected(ctx, invocation, request, source, repositoryID, backupID)
+	response, err := s.restoreSelected(ctx, invocation, request, source, repositoryID, backupID, nil)
 	if errors.Is(err, client.ErrAlreadyExists) && request.BackupId == "" {
-		earlierID, isFound, findErr := s.findEarlierSelection(ctx, invocation.Session, request, source, backupID)
-		if isFound {
-			return s.restoreSelected(ctx, invocation, request, source, repositoryID, earlierID)
+		earlierID, table, findErr := s.findEarlierSelection(ctx, invocation.Session, request, source, backupID)
+		if table == nil {
+			return nil, cmp.Or(findErr, err)
 		}
-		return nil, cmp.Or(findErr, err)
+		response, err = s.restoreSelected(ctx, invocation, request, source, repositoryID, earlierID, table)
+		if errors.Is(err, client.ErrNotFound) {
+			err = makeExistenceError(table.Name) // It was dropped during this attempt.
+		}
+		return response, err
 	}
 	if errors.Is(err, client.ErrDataLoss) && errors.Is(source.RequireBackup(ctx, backupID), client.ErrNotFound) {
 		// The client repeats the request, which selects again.
@@ -55,28 +59,30 @@ func (s *Service) requestRestore(ctx context.Context, invocation *wire.Invocatio
 	return response, err
 }
 
-// findEarlierSelection returns the backup of a table that an earlier attempt of the call with session may have created, before
-// newestID was complete. If that restore has ended, its pin is gone, and partition 0 refuses every other call.
+// findEarlierSelection returns a table, with its backup, that an earlier attempt of the call with session may have created before
+// newestID was complete, or nil. If that restore has ended, its pin is gone, and partition 0 refuses every other call.
 func (s *Service) findEarlierSelection(ctx context.Context, session *wire.Session, request *keelsonv1.RestoreBackupRequest,
 	source *repository.Repository, newestID repository.BackupID,
-) (_ repository.BackupID, isFound bool, _ error) {
+) (repository.BackupID, *keelsonv1.TableInfo, error) {
 	summary, err := source.ReadSummary(ctx, newestID)
 	if err != nil {
-		return newestID, false, err
+		return newestID, nil, err
 	}
 	name := cmp.Or(request.Table, summary.Backup.Table)
 	table, err := s.findTable(ctx, func(table *keelsonv1.TableInfo) bool { return table.Name == name && !table.Dropping })
 	origin := table.GetSettings().GetOrigin()
 	earlierID, parseErr := repository.ParseBackupID(origin.GetBackupId())
 	if parseErr != nil || earlierID == newestID {
-		return newestID, false, err
+		return newestID, nil, err
 	}
 	if table.Settings.Restoring {
-		isFound, err = source.IsPinOwner(ctx, repository.MakePin(origin), session)
-		return earlierID, isFound, err
+		if isOwner, err := source.IsPinOwner(ctx, repository.MakePin(origin), session); !isOwner {
+			return newestID, nil, err
+		}
+	} else if _, _, err = source.ReadBackup(ctx, earlierID); err != nil {
+		table = nil
 	}
-	_, _, err = source.ReadBackup(ctx, earlierID)
-	return earlierID, err == nil, nil
+	return earlierID, table, nil
 }
 
 // requireClusterVersion asks the manager if the node's stored version is too low, as it is after a start with an empty disk.
@@ -93,8 +99,9 @@ func (s *Service) requireClusterVersion(ctx context.Context, backupID repository
 	return err
 }
 
+// restoreSelected continues table, and finds or creates one only if table is nil.
 func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocation, request *keelsonv1.RestoreBackupRequest,
-	source *repository.Repository, repositoryID uint64, backupID repository.BackupID,
+	source *repository.Repository, repositoryID uint64, backupID repository.BackupID, table *keelsonv1.TableInfo,
 ) ([]byte, error) {
 	summary, manifest, err := source.ReadBackup(ctx, backupID)
 	if err == nil {
@@ -114,7 +121,9 @@ func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocati
 	if creation.Settings.Origin.ClockStepOffset, err = s.computeClockStepOffset(summary, manifest); err != nil {
 		return nil, err
 	}
-	table, err := s.ensureRestoredTable(ctx, invocation.Session, creation, source, backupID, manifest)
+	if table == nil {
+		table, err = s.ensureRestoredTable(ctx, invocation.Session, creation, source, backupID, manifest)
+	}
 	if err == nil {
 		err = source.UnpinOtherAttempts(ctx, table.GetSettings().GetOrigin(), invocation.Session)
 	}

@@ -191,3 +191,34 @@ func TestEmptyNodeRefusesNoRestoreForItsClusterVersion(t *testing.T) {
 		t.Fatalf("%v, expected a code that the client retries", err)
 	}
 }
+
+func TestRestoreBesideDropCreatesNoTableFromEarlierBackup(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.createBackup(url)
+	blockedKey := server.findLargestKey("repository/backups/")
+	c.requireSuccess("backup", "restore", url, "--table", "copy")
+	c.createBackup(url)
+	blocking, stopBlocking := context.WithCancel(t.Context())
+	defer stopBlocking()
+	var isBlocked atomic.Bool
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodGet && key == blockedKey {
+			isBlocked.Store(true)
+			<-blocking.Done()
+		}
+		return s3Error{}
+	})
+	result := make(chan error, 1)
+	go func() {
+		result <- c.sendAttempt(makeAdminAttempt(t, 1, "RestoreBackup", &keelsonv1.RestoreBackupRequest{
+			Location: &keelsonv1.BackupLocation{Url: url}, Table: "copy", Horizon: &keelsonv1.BackupHorizon{},
+		}))
+	}()
+	testutil.WaitUntil(t, timeout, "the restore reads the earlier backup", isBlocked.Load)
+	c.requireSuccess("table", "drop", "copy", "--yes")
+	stopBlocking()
+	testutil.RequireValue(t, "whether the restore has failed", <-result != nil, true)
+	testutil.RequireValue(t, "whether the table exists", strings.Contains(c.requireSuccess("table", "list"), "copy"), false)
+}
