@@ -13,7 +13,7 @@ The write's condition was that its first item is absent, and an expired item is 
 The condition is on the write's item that expires last. The first fix chose it line by line, and a second independent test expired the chosen item with a later line of the same write.
 Each key's last line now counts, which takes a small map for each write.
 
-If even that item expires within 7 minutes, the write has a condition on each of its items. Replacing such items reads each, one after another.
+If even that item expires within 7 minutes, the write requires the version of one item that exists, or the absence of all. A condition on each item [caused a bug](expiring-items-removed-import-guard.md).
 
 ## What remains
 

@@ -3,6 +3,7 @@ package itemfile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"strings"
 	"sync"
@@ -43,13 +44,17 @@ type fakeStore struct {
 	delayed    []client.Write
 	// isContended makes another client write each item after it is read.
 	isContended bool
+	// contendedKey limits isContended to one sort key, unless it is empty.
+	contendedKey string
+	readCount    int
 }
 
 func (s *fakeStore) Get(_ context.Context, _, sortKey string) (client.Item, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	item := s.items[sortKey]
-	if s.version++; s.isContended {
+	s.readCount++
+	if s.version++; s.isContended && (s.contendedKey == "" || s.contendedKey == sortKey) {
 		s.items[sortKey] = client.Item{Version: s.version}
 	}
 	return item, nil
@@ -159,4 +164,23 @@ func TestImportOutlastsOtherWriter(t *testing.T) {
 	store := &fakeStore{items: map[string]client.Item{"status": {Version: 1}}, version: 1, isContended: true}
 	testutil.RequireNoError(t, importLines(t, store, false, ""))
 	testutil.RequireValue(t, "the value", string(store.items["status"].Value), "last")
+}
+
+func TestWriteOfShortLivedItemsKeepsItsGuardWhileAnotherItemChanges(t *testing.T) {
+	for _, firstPresentIndex := range []int{0, 3} {
+		store := &fakeStore{items: map[string]client.Item{}, version: 1, isDelaying: true, isContended: true, contendedKey: "9"}
+		var input strings.Builder
+		expireTime := time.Now().Add(5 * time.Minute).Format(time.RFC3339)
+		for index := range 10 {
+			fmt.Fprintf(&input, `{"partition_key":"shipment","sort_key":"%d","value":"x","expire_time":%q}`+"\n", index, expireTime)
+			if index >= firstPresentIndex {
+				store.items[fmt.Sprint(index)] = client.Item{Version: 1}
+			}
+		}
+		_, _, err := Import(t.Context(), store, strings.NewReader(input.String()), Position{}, false, func(Position) error { return nil })
+		testutil.RequireValue(t, "the unknown outcome", client.IsOutcomeUnknown(err), true)
+		testutil.RequireValue(t, "the conditions", fmt.Sprint(store.delayed[0].Conditions),
+			fmt.Sprint([]client.Condition{{SortKey: fmt.Sprint(firstPresentIndex), Version: 1}}))
+		testutil.RequireValue(t, "the read count", store.readCount, firstPresentIndex+1)
+	}
 }

@@ -3,7 +3,6 @@ package itemfile
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,19 +37,27 @@ type guardedWriter struct {
 	readsFirst atomic.Bool
 }
 
-// writeItems applies write, which puts the items with guardKeys.
+// writeItems applies write, which puts the items with guardKeys. It requires the version of one of them, or the absence of all.
 func (w *guardedWriter) writeItems(ctx context.Context, write client.Write, guardKeys []string) error {
+	allAbsent := make([]client.Condition, len(guardKeys))
+	for index, sortKey := range guardKeys {
+		allAbsent[index].SortKey = sortKey
+	}
 	for conflictCount := 0; ; conflictCount++ {
-		write.Conditions = make([]client.Condition, len(guardKeys))
-		for index, sortKey := range guardKeys {
-			write.Conditions[index].SortKey = sortKey
-		}
-		if conflictCount == maxConflictCount {
+		var readKeys []string
+		write.Conditions = allAbsent
+		switch {
+		case conflictCount == maxConflictCount:
 			write.Conditions = nil
-		} else if conflictCount > 0 || w.readsFirst.Load() {
-			if err := w.readVersions(ctx, write); err != nil {
-				return err
-			}
+		case conflictCount > 0:
+			readKeys = guardKeys
+		case w.readsFirst.Load():
+			readKeys = guardKeys[:1]
+		}
+		if present, err := w.findPresentItem(ctx, write.PartitionKey, readKeys); err != nil {
+			return err
+		} else if present.Version != 0 {
+			write.Conditions = []client.Condition{present}
 		}
 		err := retryPuts(ctx, func(ctx context.Context) error {
 			_, err := w.store.Write(ctx, write)
@@ -62,21 +69,21 @@ func (w *guardedWriter) writeItems(ctx context.Context, write client.Write, guar
 	}
 }
 
-// readVersions sets the version of each condition of write.
-func (w *guardedWriter) readVersions(ctx context.Context, write client.Write) error {
-	for index := range write.Conditions {
-		condition := &write.Conditions[index]
-		err := quota.RetryWhileExceeded(ctx, func(ctx context.Context) error {
-			item, err := w.store.Get(ctx, write.PartitionKey, condition.SortKey)
-			condition.Version = item.Version
+// findPresentItem returns a condition on the first item of sortKeys that exists, or the zero value. That condition suffices
+// even if the item expires: unlike its absence, a version never recurs.
+func (w *guardedWriter) findPresentItem(ctx context.Context, partitionKey string, sortKeys []string) (client.Condition, error) {
+	for _, sortKey := range sortKeys {
+		var item client.Item
+		err := quota.RetryWhileExceeded(ctx, func(ctx context.Context) (err error) {
+			item, err = w.store.Get(ctx, partitionKey, sortKey)
 			return err
 		})
-		if err != nil {
-			return err
+		w.readsFirst.Store(item.Version != 0)
+		if err != nil || item.Version != 0 {
+			return client.Condition{SortKey: sortKey, Version: item.Version}, err
 		}
 	}
-	w.readsFirst.Store(slices.ContainsFunc(write.Conditions, func(condition client.Condition) bool { return condition.Version != 0 }))
-	return nil
+	return client.Condition{}, nil
 }
 
 // retryPuts repeats write while it waits for the quota. That can outlast the session of a write with an unknown outcome.
