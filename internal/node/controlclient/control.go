@@ -15,6 +15,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -101,8 +102,12 @@ func (c *Control) HandleDisconnect(peer transport.Peer, reason error) {
 }
 
 // handleRefusal stops a starting node that every manager member refuses: it has the wrong credentials or belongs to
-// another cluster. A running node keeps serving.
+// another cluster. A running node keeps serving, unless it was removed: no heartbeat's response can then tell it so.
 func (c *Control) handleRefusal(a *agent.Agent, address string, reason error) {
+	if security.IsRemovedKeyError(reason) {
+		c.core.StopNode(fmt.Errorf("this node was removed from the cluster; it can join again with an empty data directory and a new key: %w", reason))
+		return
+	}
 	if !c.refusals[address] {
 		c.refusals[address] = true
 		c.logger.Error("a manager member refuses this node", "address", address, "error", reason)

@@ -6,9 +6,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
+
+// removedKeyMessage is part of the wire protocol, because a refused handshake has only a message.
+const removedKeyMessage = "belonged to a node that was removed"
+
+// IsRemovedKeyError reports whether err is a server's refusal of the certificate of a removed node.
+func IsRemovedKeyError(err error) bool { return strings.Contains(err.Error(), removedKeyMessage) }
 
 func computeHash(data []byte) uint64 {
 	digest := sha256.Sum256(data)
@@ -38,7 +45,7 @@ func (c *Config) checkKey(certificate *x509.Certificate) error {
 		return nil
 	}
 	if _, isRefused := slices.BinarySearch(*keyHashes, computeHash(certificate.RawSubjectPublicKeyInfo)); isRefused {
-		return fmt.Errorf("certificate %q belonged to a node that was removed; issue one with a new key", certificate.Subject.CommonName)
+		return fmt.Errorf("certificate %q %s; issue one with a new key", certificate.Subject.CommonName, removedKeyMessage)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/client"
@@ -21,7 +22,9 @@ import (
 type securedCluster struct {
 	*devcluster.Cluster
 	certificateDirectory string
-	node, manager        *devcluster.Process
+	// removedNode is the only process that may exit.
+	removedNode   atomic.Pointer[devcluster.Process]
+	node, manager *devcluster.Process
 }
 
 // credential is what a caller presents. The zero value is plaintext.
@@ -79,7 +82,9 @@ func startSecuredCluster(t *testing.T, prepare func(*securedCluster)) *securedCl
 			}
 		},
 		OnExit: func(process *devcluster.Process, err error) {
-			t.Errorf("%s exited: %v\n%s", process.Name, err, process.ReadLogTail(10))
+			if process != c.removedNode.Load() {
+				t.Errorf("%s exited: %v\n%s", process.Name, err, process.ReadLogTail(10))
+			}
 		},
 	})
 	testutil.RequireNoError(t, err)

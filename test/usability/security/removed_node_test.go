@@ -5,7 +5,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -30,7 +32,8 @@ func TestCertificateOfRemovedNodeIsRefused(t *testing.T) {
 		})
 	}
 	waitForNodeState("up")
-	removed.Kill()
+	c.removedNode.Store(removed)
+	testutil.RequireNoError(t, removed.Signal(syscall.SIGSTOP))
 	testutil.WaitUntil(t, harness.RecoveryTimeout, "the node is removed", func() bool {
 		_, err := admin.RemoveNode(t.Context(), &keelsonv1.RemoveNodeRequest{Node: removed.Name})
 		return err == nil
@@ -48,6 +51,12 @@ func TestCertificateOfRemovedNodeIsRefused(t *testing.T) {
 		}
 		checkText(t, "the HTTP port of "+server.Name, retired.sendHTTP(t, server, "/metrics", ""), refusal)
 	}
+
+	// The manager closes the node's connection, so no heartbeat's response reports the removal.
+	time.Sleep(security.RecheckInterval)
+	testutil.RequireNoError(t, removed.Signal(syscall.SIGCONT))
+	testutil.WaitUntil(t, harness.RecoveryTimeout, "the removed node exits", func() bool { return !removed.IsRunning() })
+	checkText(t, "the log of the removed node", removed.ReadLogTail(100), "was removed from the cluster")
 
 	c.issueCertificate(t, removed.Name, "--grant", "node", "--host", "127.0.0.1", "--overwrite")
 	testutil.RequireNoError(t, os.RemoveAll(removed.DataDirectory))
