@@ -8,6 +8,6 @@ after the repeated import had succeeded. Replacing 20,000 such items also took 6
 **Fix.** A version never recurs, so one item that exists is a sufficient guard even if it expires. The reads end at the first such item, and the write has only that condition.
 Only if none exists does it require the absence of all, which no expiry can violate.
 
-**Cost.** After a conflict, the write still reads the absent items that sort before the first present one, at most 1,000.
+**Cost.** Replacing the 20,000 items takes 0.14 s (one run on a busy machine). After a conflict, the write still reads the absent items that sort before the first present one, at most 1,000.
 
 **Test.** `TestWriteOfShortLivedItemsKeepsItsGuardWhileAnotherItemChanges` checks the conditions and the number of reads. The finder's proxy holds the ninth attempt, which no longer occurs, so it was set to hold the second.

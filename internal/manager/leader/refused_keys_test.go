@@ -1,12 +1,14 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -15,14 +17,18 @@ func makeCertificate(nameHash, keyHash uint64) *wire.ServerCertificate {
 	return &wire.ServerCertificate{NameHash: nameHash, KeyHash: keyHash}
 }
 
-// removeNodeWithCertificate gives each node its own certificate, and removes the one whose hashes are 1.
-func (c *fakeCluster) removeNodeWithCertificate() {
+// killNodeWithCertificate gives each node its own certificate, and kills the one whose hashes are 1.
+func (c *fakeCluster) killNodeWithCertificate() {
 	for index, n := range c.nodes {
 		n.heartbeat.Certificate = makeCertificate(uint64(index+1), uint64(index+1))
 	}
 	c.runFor(2 * time.Second)
 	c.killNodes(c.nodes[0])
 	c.runUntilAvailable()
+}
+
+func (c *fakeCluster) removeNodeWithCertificate() {
+	c.killNodeWithCertificate()
 	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: c.nodes[0].heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
 }
 
@@ -63,4 +69,35 @@ func TestNoKeyIsRefusedBelowClusterVersion6(t *testing.T) {
 	c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})
 	c.removeNodeWithCertificate()
 	c.requireRefusedKeys("at cluster version 5")
+}
+
+// checkKeyIsRefused reports the members' certificates, and expects the key of killNodeWithCertificate in the store list.
+func (c *fakeCluster) checkKeyIsRefused() error {
+	c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})
+	c.runFor(5 * time.Second)
+	if keyHashes := c.nodes[1].storeList.GetRefusedKeyHashes(); !slices.Contains(keyHashes, 1) {
+		return fmt.Errorf("the refused keys are %v, expected [1]", keyHashes)
+	}
+	return nil
+}
+
+func TestKeyOfRemovedNodeIsRefusedAfterEarlyRejoin(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, view.Options{})
+	c.removeNodeWithCertificate()
+	c.nodes[0].heartbeat.Certificate = makeCertificate(8, 8)
+	c.wipeNode(c.nodes[0])
+	c.startNodes(c.nodes[0])
+	c.runFor(2 * time.Second)
+	knownbug.ExpectFailure(t, c.checkKeyIsRefused())
+}
+
+func TestKeyOfNodeMissingSinceRebuildIsRefused(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, view.Options{})
+	c.killNodeWithCertificate()
+	c.rebuildManager(1)
+	c.continueWithout(c.nodes[0])
+	c.runFor(time.Minute)
+	c.runUntilAvailable()
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: c.nodes[0].heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
+	knownbug.ExpectFailure(t, c.checkKeyIsRefused())
 }
