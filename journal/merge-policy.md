@@ -85,3 +85,5 @@ A block is reused only if its rows are equal byte for byte, so expiry, deletes a
 A record listed all segments of each changed partition. By arithmetic that is 640 segments and 80 KB for 20 GB, or 32 MB twice for each checkpoint
 of 400 partitions. A record now refers to unchanged segments by their positions in the previous list. With over 640 segments, each of 16 syncs wrote one page
 (`TestRecordSizeDoesNotGrowWithPartition`). After a start that has lost an extent the positions differ, so the next record is complete.
+
+Since 0.6.0 a busy node merges only 2 KB for a read ([second-sync-and-one-core.md](second-sync-and-one-core.md#the-changes)).

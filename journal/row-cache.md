@@ -86,3 +86,5 @@ memory budget that caused an eviction hung. The model test runs at four budgets 
 The cache no longer holds dirty rows, and a full one admits a scanned range only if its partition key has missed a short time before. On `tracking` a
 status row of 0.4 KB saves one read for 55% of the operations, and a range of 8 KB about two for 19%, so a byte of a range is worth a thirtieth.
 [storage-engine.md](storage-engine.md) has the measurement.
+
+Since 0.6.0 the cache has two queues and counts reads ([second-sync-and-one-core.md](second-sync-and-one-core.md#the-changes)).
