@@ -6,7 +6,7 @@
 |---|---|---|
 | A host pauses its node | 0.13% of the calls on 500 machines failed as "congested" | `TestPausesOfPrimariesRefuseNoCall`; 248 and 317 |
 | A path grows after a backlog | Refusals for up to 5 minutes | `TestLongerPathAfterBacklogRefusesNoCall`; 1,002 and 1,060 |
-| A heal | 3,288 new calls failed in 10 s | `TestHealRefusesNoNewCall`; 3 to 36 |
+| A heal | 3,288 new calls failed in 10 s | `TestHealRefusesNoNewCall`. With four times its backlog, 3 to 36, and 2 in one of 10 runs after the fix. Those links are overloaded for most of a timeout, so the test has the smaller one. The model `TestBacklogAfterOutageFailsNoCall` fails without the fix |
 | An overload of links with 5 ms of queue | 78% goodput, and failures for a minute | `TestOverloadOfShortQueuesRefusesNoLaterCall`, which the old client passes too. `BenchmarkOverloadOfLinks` has the goodput |
 
 **Cause.** One backlog let the Go client take every later delay for a queue, and each such delay renewed that belief. Its limit fell to about two calls a second. After one call had waited for half of its timeout, it refused

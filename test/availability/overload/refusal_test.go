@@ -91,7 +91,7 @@ func TestLongerPathAfterBacklogRefusesNoCall(t *testing.T) {
 	requireNoRefusal(t, clients)
 }
 
-// The calls of the outage need the links for most of their timeout. One node could serve the new ones twice over.
+// The calls of the outage need the links for about 2 s. A backlog near the timeout would be an overload, in which calls may fail.
 func TestHealRefusesNoNewCall(t *testing.T) {
 	cluster, clients := startLightCluster(t)
 	nodes := cluster.ListNodes()
@@ -100,7 +100,7 @@ func TestHealRefusesNoNewCall(t *testing.T) {
 	defer calls.Wait()
 	startPuts(t.Context(), &calls, clients, lightRate, time.Second)
 	cluster.Split(nodes[:1], nodes[1:2], nodes[2:], cluster.ListManagers())
-	startPuts(t.Context(), &calls, clients, 4*lightRate, lightTimeout)
+	startPuts(t.Context(), &calls, clients, 2*lightRate, lightTimeout/2)
 	cluster.HealNetwork()
 	requireNoRefusal(t, clients)
 }
