@@ -37,7 +37,9 @@ With a floor of 1, 1,536 connections hold nearly a second of calls in the networ
 **Shedding alone was not built.** A refused put has already crossed the link, and three times the peak of them fills it. gRPC callers, who only get refusals, had [77%](saturated-links.md#other-clients).
 A report is the same statement of the node, made before the queue is long and without wasting a call. The node still sheds from a backlog of 250 ms.
 
-With an overload of 30 s and a minute of observation, the link of 10 Mbit/s had 99, 98 and 99%, and that of 40 Mbit/s 86% in one run. None had a reconfiguration, a wrong verdict or a second with failures afterwards.
+With an overload of 30 s and a minute of observation, the link of 10 Mbit/s had 99, 98 and 99%. That of 40 Mbit/s had 86% in one run, and **77, 77 and 74% in three on the quiet machine, against a goal of 80%.**
+None had a reconfiguration, a wrong verdict or failures after its first second. In those three, only a third of the successes took under 1 s, against nine tenths in the other. The generator had three cores for over 100,000 waiting calls,
+so it may have been the limit. That was not traced. The responses also grow with the overload's writes.
 
 ## The reports
 
@@ -100,8 +102,9 @@ Six nodes share one core, and get three times their peak for 30 s, and then half
 | Reports, observed for 25 s | 47,549 | 79% | 2,600 in 2 s |
 | Reports | 52,028 | 74% | The last after 58 s |
 | Reports. Other jobs took the cores near the end | 39,274 | 99% | The last after 45 s |
+| Reports, two runs on the quiet machine | 34,951; 36,735 | 74; 73% | The last after 0 and 3 s |
 
-The goodput is 32,000 to 39,000 in all of them; it is the measured peak that varies. That peak is taken in 6 s, before any flush, on shipments of 4 events. The overload adds about 10 events to each, and includes a flush of all data.
+The goodput is 32,000 to 39,000 in the first five; it is the measured peak that varies. That peak is taken in 6 s, before any flush, on shipments of 4 events. The overload adds about 10 events to each, and includes a flush of all data.
 
 The late failures are a second overload, and no remnant of the first in the client. In the last run, one node's counters stood still for 45 s after the overload: no flush, no merge, and 340 shed calls against 46,000 before. It shed again when its next flush
 began. The six nodes flush at about the same time, since their logs grow equally, and each paces that work as if it had a core. The core was not idle in a profile of that time. At half the peak, the p99 is already 130 to 250 ms before any overload.
