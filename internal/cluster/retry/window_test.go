@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/node/backlog"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -166,8 +165,8 @@ func TestOverloadOfLinkEndsWithItsCause(t *testing.T) {
 			overloaded := m.runPhase(test.load, 150*time.Second)
 			recovery := m.measureRecovery()
 			t.Logf("during: %+v; recovery: %v", overloaded, recovery)
-			if overloaded.goodput < 0.9*test.capacity || overloaded.maxQueueDelay > modelBufferDelay+backlog.ShedDelay || recovery > 3*time.Second {
-				t.Error("expected 90% of the capacity with a backlog that the primary does not shed, and no failure 3 s later")
+			if overloaded.goodput < 0.9*test.capacity || overloaded.maxQueueDelay > 350*time.Millisecond || recovery > 500*time.Millisecond {
+				t.Error("expected 90% of the capacity with a queue below 350 ms, and no failure of a call that starts 500 ms later")
 			}
 		})
 	}
@@ -201,8 +200,8 @@ func TestOverloadOfClientLinkEndsWithItsCause(t *testing.T) {
 		overloaded := m.runPhase(3, 150*time.Second)
 		recovery := m.measureRecovery()
 		t.Logf("onset: %+v; during: %+v; recovery: %v", onset, overloaded, recovery)
-		if min(onset.goodput, overloaded.goodput) < 0.9*m.capacity || recovery > 3*time.Second {
-			t.Errorf("%d clients: expected 90%% of the capacity, and no failure 3 s later", clientCount)
+		if min(onset.goodput, overloaded.goodput) < 0.9*m.capacity || recovery > 500*time.Millisecond {
+			t.Errorf("%d clients: expected 90%% of the capacity, and no failure of a call that starts 500 ms later", clientCount)
 		}
 	}
 }
@@ -234,6 +233,7 @@ func TestLongerPathIsNoQueue(t *testing.T) {
 		}
 	}
 }
+
 func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
 	w := MakeWindow()
 	for _, delay := range []time.Duration{time.Millisecond, time.Second} {
@@ -245,12 +245,14 @@ func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
 }
 
 func TestLackOfProcessorTimeNeverPausesConnection(t *testing.T) {
-	w, random := MakeWindow(), rand.New(rand.NewPCG(1, 1))
-	for now := time.Duration(0); now < time.Hour; now += time.Second {
-		delay := time.Duration(random.Int64N(int64(3 * time.Second)))
-		w.AddSample(now, RoundSample{StartTime: now, Timeout: modelTimeout, NetworkDelay: delay, InFlightCount: 1})
-		if !w.HasRoom(now, minUnreportedLimit-1) {
-			t.Fatalf("the limit is %v at %v", w.limit, now)
+	for maxDelay, mayBeCongested := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		w, random := MakeWindow(), rand.New(rand.NewPCG(1, 1))
+		for now := time.Duration(0); now < time.Hour; now += time.Second {
+			delay := time.Duration(random.Int64N(int64(maxDelay)))
+			w.AddSample(now, RoundSample{StartTime: now, Timeout: modelTimeout, NetworkDelay: delay, InFlightCount: 1})
+			if !w.HasRoom(now, minUnreportedLimit-1) || w.IsCongested(now) && !mayBeCongested {
+				t.Fatalf("with delays of up to %v, the limit is %v at %v, and IsCongested is %t", maxDelay, w.limit, now, w.IsCongested(now))
+			}
 		}
 	}
 }

@@ -26,6 +26,12 @@ var _ = registerMutants([]mutant{
 	{name: "base-delay-follows-queue", testPackage: "cluster/retry", test: "TestDelayCountsOnlyBesideCongestionAndAboveRecentMinimum", edits: []edit{{
 		"cluster/retry/window.go", "w.limit == maxWindowLimit", "true",
 	}}},
+	{name: "first-cut-waits-for-round", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
+		"cluster/retry/window.go", " || !w.followsCut && now-startTime > backlogTarget", "",
+	}}},
+	{name: "follower-merge-backlog-ignored", testPackage: "dataplane/replica", test: "TestBulkLoadSlowsDownForCongestedSecondary", edits: []edit{{
+		"dataplane/replica/follower.go", "f.mergeBacklog = int(message.MergeBacklog)", "",
+	}}},
 	{name: "oldest-call-is-always-next", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
 		"cluster/retry/wait_policy.go", "oldestAge > oldestTimeout/2", "false",
 	}}},
