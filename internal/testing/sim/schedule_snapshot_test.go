@@ -105,11 +105,16 @@ func TestRestoredCleanStopRecordsFork(t *testing.T) {
 					s.stopNodes(restored, second)
 					s.network.filter = nil
 				}
+				hasFork := false
+				s.hooks.onCommand.subscribe(func(event commandEvent) { hasFork = hasFork || event.command.Unverified })
 				s.startWithManager(restored, second)
 				if !test.isCopy {
 					s.runFor(minRestartWait)
 				}
 				s.requirePromptWrite()
+				if !hasFork {
+					s.reportViolation("no fork: the promotion without the holder was verified")
+				}
 				s.requireQuarantineOfHolder(holder)
 			})
 		})

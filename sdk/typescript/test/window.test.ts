@@ -3,7 +3,10 @@ import { test } from "node:test";
 import { Cancellation } from "../src/cancellation.js";
 import { CallWindow } from "../src/window.js";
 
-for (const timeoutMs of [500, 5000]) {
+for (const [timeoutMs, queueLengthLimit] of [
+  [500, 500],
+  [5000, 1500],
+] as const) {
   test(`an overload of a link ends with its cause, with a timeout of ${timeoutMs} ms`, async (context) => {
     // Time advances in steps of 1 ms. The link carries one call in each, and a ping waits behind the calls.
     let now = 0;
@@ -41,10 +44,13 @@ for (const timeoutMs of [500, 5000]) {
     assert.equal(lastFailedStartMs, -1);
     await runPhase(3, 10_000);
     const maxQueueLength = await runPhase(3, 20_000);
-    assert.ok(successCount > 16_000 && maxQueueLength < timeoutMs, JSON.stringify({ successCount, maxQueueLength }));
+    assert.ok(
+      successCount > 16_000 && maxQueueLength < queueLengthLimit,
+      JSON.stringify({ successCount, maxQueueLength }),
+    );
     const endMs = now;
     await runPhase(0.5, 10_000);
-    assert.ok(lastFailedStartMs < endMs + 3000, `a call failed that started ${lastFailedStartMs - endMs} ms later`);
+    assert.ok(lastFailedStartMs < endMs + 500, `a call failed that started ${lastFailedStartMs - endMs} ms later`);
   });
 }
 
@@ -83,7 +89,7 @@ for (const [delayMs, jitterMs, durationMs] of [
       }
       setTimeout(() => window.releaseSlot(), getDelayMs());
     };
-    for (; now < endMs + 3000; now++) {
+    for (; now < endMs + 500; now++) {
       context.mock.timers.tick(1);
       void runCall();
       await new Promise(setImmediate);

@@ -23,6 +23,9 @@ var _ = registerMutants([]mutant{
 	{name: "clean-stop-ends-suspicion", test: "TestRestoredCleanStopEndsNoSuspicion", edits: []edit{{
 		"dataplane/replica/doubt.go", "hasCleanStop(partitionID) && !isCopy", "hasCleanStop(partitionID)",
 	}}},
+	{name: "clean-stop-records-no-fork", test: "TestRestoredCleanStopRecordsFork", edits: []edit{{
+		"manager/promotion/wait.go", "&& !voter.IsUnconfirmed {", "&& !voter.IsUnconfirmed || voter.IsCopyOfCleanStop {",
+	}}},
 	{name: "crash-forgets-clean-stop", test: "TestRestoredCleanStopRecordsFork", edits: []edit{{
 		"dataplane/replica/recovery.go", "state.RestsOnCleanStop", "false",
 	}}},
