@@ -131,3 +131,5 @@ A lowest limit of 4 instead of 16 calls for a shedding node gave 82%, with more 
 | `TestDelaySpikeBetweenNodesEndsWithItsCause`, `TestLongerPathBetweenNodesEndsPauses`, `TestSlightlyLongerPathBetweenNodesEndsPauses` | Deleted with `QuorumDelay`, their only input |
 | `TestBacklogOfPrimaryIsNeverTakenForPath`, `TestOnlyBeginningOfCongestionIsTransient`, `TestLimiterRejectsByRemainingTime` | Now `TestReportOfPrimaryPausesConnection`, `TestOnlyDeliveringLinkIsCongested` and `TestLimiterServesNewestOnlyBehindLongWait` |
 | TypeScript's model of an overloaded link | **The queue may reach the timeout instead of 500 ms,** after 10 s instead of 3. It now also runs with a timeout of 500 ms |
+
+[A second reading](second-reading-of-0.6.0.md#the-changes-after-2af0725e) has since tightened the limits on the queues and the recovery.

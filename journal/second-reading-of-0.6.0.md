@@ -29,3 +29,46 @@ The first five follow a change of the product, so the earlier check would fail.
 | The Go worker's test of its start queue | A start after 20 s instead of 3 s | The number of handlers that block [doubles each second](start-queue.md) |
 | `TestBusyReceiverDelaysNoOtherReceiver` | First attempts at a full inbox are limited only in how many are in progress | The rate limit covers only retries |
 | The conformance test of a backlog | It passes if one of three rounds does | A pause of the test's machine must close the streams too |
+
+## The changes after `2af0725e`
+
+Another model that wrote none of them read the tests, oracles and mutants that lost or changed a line up to `15b29c3e`. It ran 30 mutants, and not the earlier forms of the tests.
+
+### Weaker, and now stricter
+
+| Check | What it let through | Now |
+|---|---|---|
+| `TestRestoredCleanStopRecordsFork`, and the deleted mutant `clean-stop-records-no-fork` | A promotion on copies of a clean stop without a fork. The holder was quarantined anyway, so the test passed with the mutant | The test requires the fork and detects the mutant |
+| The mutant `first-cut-waits-for-round` | It was deleted, although its rule remains | It is back. With it the model's queue reaches 4.6 s |
+| `TestBulkLoadSlowsDownForCongestedSecondary` | It had never run without its fix | It detects the new mutant `follower-merge-backlog-ignored`: the secondary takes 40 of 40 writes |
+| `TestLackOfProcessorTimeNeverPausesConnection` | `IsCongested` after delays below 1 s | It forbids that again |
+| The models of an overloaded link, in Go and TypeScript | Failures of calls that start up to 3 s after the overload | 500 ms. The models need at most 283 ms |
+
+### Still weaker
+
+Each follows a change of the product.
+
+| Check | What it lets through | Why |
+|---|---|---|
+| The queue in `TestOverloadOfLinkEndsWithItsCause` | 350 ms instead of 250 (it was 450 before this reading) | The model reaches 333 ms, because [the window follows the primary's reports](overload-signals.md) |
+| The queue in TypeScript's model, with a timeout of 5 s | 1,500 calls instead of 500 (it was 5,000), measured from 10 s instead of 3 | The model reaches 1,236 |
+| The recovery in these models | A call that started during the overload may fail more than 3 s after it | The newest call is served first, and old ones wait for most of their timeout |
+| `TestPausesOfPrimaryFailNoCall`, which was an expected failure | Its model no longer has a backlog | The primary reports none for a pause. `TestPausesOfLinkLeaveNoLiveBacklog` and `TestPausesOfPrimariesRefuseNoCall` check that |
+| `TestPurgeErasesRepliesFromBeforeStepBack` | An erasure after 6 minutes instead of at once | The replies of other keys need their retention. [The guide](../docs/guide/expiry.md#purge) of 0.5.0 already gave 6 minutes |
+| `TestRestoredCleanStopRecordsFork` with snapshots | A wait for the holder before the write | That wait is the fix of a loss |
+| `TestFewCallsAreLateWhilePausesMoveBetweenHosts`, which is new | 1.2% of late calls instead of its first 1.1% | It was traded for 900 moves instead of 1,300. Without the acknowledgement delays the share is 1.43%, and the test fails |
+| `TestHealRefusesNoNewCall`, which is new | It has a quarter of its first backlog | Its author counts a backlog near the timeout as an overload. The first form passed 3 of 3 runs here |
+| The goodput with a queue of 5 ms on real processes | Any goodput: only a model and `BenchmarkOverloadOfLinks` measure it | It needs a quiet machine. `TestOverloadOfLinksEndsWithItsCause` had that case briefly, and is as it was at `2af0725e` |
+
+### As strict
+
+- `TestPipelineWaitsForCommits` has the same assertions. Its states now differ, so that no delta shrinks them.
+- `TestMemoryIsBounded` runs each workflow twice, and `TestWorkflowsThatRunOnceDoNotDisplaceOthers` has a tighter limit for those that run once.
+- `TestClaimExceedsLatestRestoreAndOriginal` keeps its cases and gains one. `TestPrimariesSettleNearSaturation` was an expected failure, and keeps its limit.
+- `new-leader-refills-outlier` became `balancing-refills-outlier`, with the same edit, and `new-leader-forgets-weights`. Both are detected.
+- The other deleted mutants of the window, and the tests of `QuorumDelay`, concerned rules that no longer exist.
+
+### Dependence on the machine's load
+
+The new tests with real processes ran at least 3 times each, on three cores that a whole CI run shared, at a load average of 60 to 80. The four tests in `refusal_test.go` also ran side by side.
+The new tests of the client, the transport, the engine and the leader's weights ran 5 or 10 times. None failed. So few runs do not exclude a rare failure.
