@@ -22,10 +22,27 @@ These runs did not alternate. Each had six cores of a shared machine to itself, 
 
 The p99 is within twice the usual plus 5 ms, which is the controller's target. **It is 2.8 to 4.4 times the usual.**
 
-On a quiet machine's disk, one run from before the gate and the changes of the rate gave 180 MB/s under load, at a p99 of 13.2 ms against 3.8. Idle it gave 127, and 457 to the added node. **The final code has not run on a disk in this rig.**
+On a quiet machine's disk, one run from before the gate and the changes of the rate gave 180 MB/s under load, at a p99 of 13.2 ms against 3.8. Idle it gave 127, and 457 to the added node.
 With two clusters on that one disk and a fixed rate, the p99 was 8.5 to 99 ms, and both first repairs ran at about 60 MB/s. That was not traced.
 
 Nodes of release 0.5.0 and of this one copied 261 MB from each other in both directions, at cluster version 5.
+
+### On a disk
+
+Commit `8ccf68f4` ran three times on 8 cores of a 32-core machine, with all four nodes on its one disk. Other scenarios used the other cores and tmpfs. Release 0.5.0 ran once, after the first of them.
+No call failed in the repairs under load or in the growth.
+
+| MB/s a receiving node | `e52fa8eb` | `8ccf68f4` | Goal |
+|---|---|---|---|
+| Under load, removed node | 54 | 170, 141, 174 | 120 |
+| p99 of that repair in ms; the usual one | 10.5; 3.4 | **11.3; 4.5, 11.0; 5.0, 8.9; 3.9** | twice the usual |
+| Under load, added node | 174 | 274, 326, 370 | 120 |
+| p99 of that growth in ms | 9.2 | 9.3, 7.9, 10.9 | twice the usual |
+| Idle, removed node | 86 | **117, 143, 170** | 400 |
+| Idle, added node | 325 | **281, 323**, 435 | 400 |
+
+The repair's p99 is 2.2 to 2.5 times the usual, and the growth's 1.6 to 2.8 times. The idle growth shows no gain on this disk. The usual p99 was higher than in the release's one run.
+The idle repair, which follows the preload, was slower than the repair under load in each run, and slower than on tmpfs. That was not traced.
 
 ### 20 GB
 
