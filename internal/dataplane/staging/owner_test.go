@@ -18,7 +18,7 @@ import (
 
 // kindsOfPartitionKeys lists the kinds that are stored under a partition key, so that a clone divides them by their hash.
 var kindsOfPartitionKeys = []keys.Kind{
-	keys.KindItem, keys.KindRequest, record.KindState, record.KindStateDelta, record.KindControl, record.KindInbox, record.KindTimer, record.KindOutbox,
+	keys.KindItem, keys.KindRequest, record.KindState, record.KindControl, record.KindInbox, record.KindTimer, record.KindOutbox,
 	record.KindEffect, record.KindReceipt, record.KindSender, record.KindDeadLetter, keys.KindHistory,
 }
 

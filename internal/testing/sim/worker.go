@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -172,20 +171,6 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 
 type shipment struct{ stepCount, billedCents uint64 }
 
-// shipmentBytes is the size of a shipment's state without its padding.
-const shipmentBytes = 16
-
-// makePadding returns the end of a shipment's state. Consecutive steps store a small state, a base, and deltas.
-func makePadding(stepCount uint64) []byte {
-	const smallStatePeriod, basePeriod = 11, 4
-	if stepCount%smallStatePeriod == 1 {
-		return nil
-	}
-	padding := bytes.Repeat([]byte{byte(stepCount / basePeriod)}, record.MinDeltaStateBytes)
-	padding[stepCount*101%record.MinDeltaStateBytes]++
-	return padding
-}
-
 func decodeShipment(data []byte) shipment {
 	if len(data) == 0 {
 		return shipment{}
@@ -196,18 +181,12 @@ func decodeShipment(data []byte) shipment {
 // runHandler executes a task. The input is an amount in cents, followed for a relay by the ID of the shipment.
 func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 	result := &keelsonv1.TaskResult{Id: task.Id, Output: task.State}
-	if task.Type == shipmentType && len(task.State) > 0 {
-		result.Output = task.State[:shipmentBytes]
-		if stepCount := decodeShipment(task.State).stepCount; !bytes.Equal(task.State[shipmentBytes:], makePadding(stepCount)) {
-			w.reportViolation("workflow %q has the state %x, expected the padding of step %d", task.WorkflowId, task.State, stepCount)
-		}
-	}
 	switch task.Method {
 	case methodCharge:
 		state := decodeShipment(task.State)
 		result.State = binary.BigEndian.AppendUint64(nil, state.stepCount+1)
 		result.State = binary.BigEndian.AppendUint64(result.State, state.billedCents+binary.BigEndian.Uint64(task.Input))
-		result.Output, result.State = result.State, slices.Concat(result.State, makePadding(state.stepCount+1))
+		result.Output = result.State
 		result.Effects = []*keelsonv1.Effect{{Sink: billingSink, Payload: task.Input}}
 	case methodSetTimer:
 		result.Timers = []*keelsonv1.TimerChange{{

@@ -74,7 +74,6 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 	}
 	key := record.Key{Type: body.Type, ID: body.Id}
 	if !t.TryReadRequest(key, &added.operation) {
-		t.prefetchDelta(key)
 		t.engine.freeCalls.ReleaseObject(added, maxFreeObjects)
 		return record.ErrNotLoaded
 	}

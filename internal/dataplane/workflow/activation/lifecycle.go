@@ -111,7 +111,7 @@ func (w *Instance) PrepareDiscard(batch *partition.Batch, keepsState bool) (hasS
 		done = w.suspend()
 	}
 	if w.state.isValid && !keepsState {
-		w.PutState(batch, w.state.cached, record.StateLayout{})
+		w.PutState(batch, w.state.cached)
 	}
 	return keepsState || w.state.isValid, done
 }
@@ -148,8 +148,7 @@ func (w *Instance) Describe() *keelsonv1.DescribeResponse {
 	if !w.state.tryRead(&w.Workflow) {
 		return nil
 	}
-	state, _ := w.state.getState(&w.Workflow)
-	current := &w.Control
+	state, current := w.state.getState(&w.Workflow), &w.Control
 	description := &keelsonv1.DescribeResponse{
 		Status: current.GetVisibleStatus(), ActivationNumber: state.ActivationNumber, StepCount: state.StepCount,
 		State: bytes.Clone(state.Data), Resident: current.Resident, InboxCount: current.CountMessagesWithoutReplies(),

@@ -398,11 +398,11 @@ func (t *task) applyChanges(
 		return nil
 	}
 	if hasChanges(result) {
-		if version := (record.StateVersion{StepCount: t.stepCount + 1, ActivationNumber: t.number}); result.State == nil {
-			w.state.repeatState(&w.Workflow, batch, version)
-		} else {
-			w.state.putState(&w.Workflow, batch, record.State{StateVersion: version, Data: result.State}, t.stateLayout)
+		state := record.State{StepCount: t.stepCount + 1, ActivationNumber: t.number, Data: result.State}
+		if result.State == nil {
+			state.Data = w.state.getState(&w.Workflow).Data
 		}
+		w.state.putState(&w.Workflow, batch, state)
 		next.HasState = true
 	}
 	// Like a call, a request creates no workflow unless its step changes something.

@@ -76,13 +76,6 @@ func (t *LiveTable) TryReadRequest(key record.Key, operation *kv.Operation) (isL
 	return t.TryReadInstance(key) && isLoaded
 }
 
-// prefetchDelta adds a row that the first step needs to the pending load of a workflow.
-func (t *LiveTable) prefetchDelta(key record.Key) {
-	if t.FindInstance(key) == nil {
-		t.records.TryReadRow(t.records.MakeKey(key, record.KindStateDelta), record.SummarizeState)
-	}
-}
-
 // LoadInstance returns the workflow's instance, after TryReadInstance. The caller must end its use with Advance, Retain or
 // EndInspection.
 func (t *LiveTable) LoadInstance(key record.Key) *Instance {

@@ -32,9 +32,7 @@ type task struct {
 	number   uint64
 	// stepCount is the version of the state that the task received.
 	stepCount uint64
-	// stateLayout is that of the same state.
-	stateLayout record.StateLayout
-	method      string
+	method    string
 	// A step consumes call if it is set, else the timer if it has a name, else the first inbox message.
 	call  *call
 	timer record.Timer
@@ -103,8 +101,8 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	message := &engine.taskMessage
 	message.Time = int64(t.clocks.Time)
 	message.Table = w.Partition.GetTable().GetName()
-	state, layout := w.state.getState(&w.Workflow)
-	t.Owner, t.number, t.stepCount, t.stateLayout = t, w.number, state.StepCount, layout
+	state := w.state.getState(&w.Workflow)
+	t.Owner, t.number, t.stepCount = t, w.number, state.StepCount
 	t.SetWorker(w.member.Worker, w.failures.getLossCount(t))
 	t.ChargeBudget(&w.reservation, max(len(state.Data)+len(input)+len(w.Key.ID), w.discardedBytes))
 	w.discardedBytes = 0

@@ -118,14 +118,12 @@ type discardedWorkflow struct {
 	// listing is the zero value unless the listing entry remains.
 	listing record.ListingValue
 	// The other fields describe the remaining records. copiedLetterCount counts those of record.KindDeadLetter.
-	hasRecords bool
-	hasState   bool
-	// hasDelta is true if the record.KindStateDelta remains, and mayHaveDelta if the remaining record.KindState allows one.
-	hasDelta, mayHaveDelta bool
-	inboxSequences         []uint64
-	replySequences         []uint64
-	timerNames             []string
-	copiedLetterCount      uint64
+	hasRecords        bool
+	hasState          bool
+	inboxSequences    []uint64
+	replySequences    []uint64
+	timerNames        []string
+	copiedLetterCount uint64
 }
 
 // discardScan collects the workflows of one discard.
@@ -138,9 +136,7 @@ type discardScan struct {
 }
 
 // countedKinds holds record.KindControl, and the kinds that a record.Control describes.
-var countedKinds = [...]keys.Kind{
-	record.KindControl, record.KindInbox, record.KindTimer, record.KindStateDelta, record.KindState, record.KindDeadLetter,
-}
+var countedKinds = [...]keys.Kind{record.KindControl, record.KindInbox, record.KindTimer, record.KindState, record.KindDeadLetter}
 
 func (d *discardScan) addWorkflow(key record.Key) *discardedWorkflow {
 	if d.workflowsByKey[key] == nil {
@@ -197,7 +193,7 @@ func (d *discardScan) readRemainingRecords(workflowID string) (isLoaded bool) {
 	for _, kind := range countedKinds {
 		prefix := d.records.MakeIDPrefix(workflowID, kind)
 		var query partition.Query
-		if kind == record.KindState || kind == record.KindStateDelta {
+		if kind == record.KindState {
 			query.Summarize = record.SummarizeState
 		} else if kind != record.KindControl {
 			query.Summarize = record.SummarizeMessage
@@ -227,9 +223,7 @@ func (w *discardedWorkflow) addRecord(kind keys.Kind, suffix, value []byte) {
 	case record.KindTimer:
 		w.timerNames = append(w.timerNames, string(suffix))
 	case record.KindState:
-		w.hasState, w.mayHaveDelta = true, record.MayHaveDelta(value)
-	case record.KindStateDelta:
-		w.hasDelta = true
+		w.hasState = true
 	default:
 		w.copiedLetterCount++
 	}
@@ -278,12 +272,6 @@ func (r *Repairer) repairWorkflow(
 	isControlDiscarded := discarded.Contains(r.records.MakeKey(repaired.key, record.KindControl))
 	stored := &record.Workflow{
 		Partition: r.records, Key: repaired.key, Control: record.DecodeControl(repaired.storedControl),
-	}
-	// Without its delta, a base may be an earlier state.
-	isDeltaDiscarded := repaired.mayHaveDelta && discarded.Contains(stored.MakeKey(record.KindStateDelta))
-	if isDeltaDiscarded || repaired.hasDelta && !repaired.hasState {
-		stored.DeleteState(batch)
-		repaired.hasState = false
 	}
 	next, saveControl := stored.Control, stored.SaveControl
 	if loaded := r.instances.FindInstance(repaired.key); loaded != nil {

@@ -11,11 +11,10 @@ import (
 
 // Codec holds the scratch space that the partitions of one shard share.
 type Codec struct {
-	entropy                  io.Reader
-	keyBuffer, valueBuffer   []byte
-	stateBuffer, deltaBuffer []byte
-	batchBuffer              partition.Batch
-	digest                   digest
+	entropy                io.Reader
+	keyBuffer, valueBuffer []byte
+	batchBuffer            partition.Batch
+	digest                 digest
 }
 
 // NewCodec takes the source of the random causes.
@@ -67,7 +66,7 @@ func MakeBodyResponse(body interface{ MarshalVT() ([]byte, error) }) *wire.Respo
 	return &wire.Response{Body: data}
 }
 
-// SummarizeState serves the readers that need only the existence of a KindState or KindStateDelta record.
+// SummarizeState serves the readers that need only the existence of a state record.
 func SummarizeState([]byte) []byte { return nil }
 
 // SummarizeMessage removes the payload and the metadata of a wire.StoredMessage.

@@ -16,10 +16,8 @@ import (
 // Records under a workflow ID. Every suffix starts with the workflow type. A name is preceded by a 1-byte length, and
 // an ID that is not last by a 2-byte length.
 const (
-	// KindState holds a StateVersion as two varints, then the state. See state.go.
+	// KindState holds the step count and the activation number as varints, then the state.
 	KindState keys.Kind = 'w'
-	// KindStateDelta holds a StateVersion, that of its KindState record, and a delta. It needs id.ClusterVersion6.
-	KindStateDelta keys.Kind = 'v'
 	// KindControl holds a wire.WorkflowControl. It is absent if all fields have their initial values.
 	KindControl keys.Kind = 'c'
 	// KindInbox + sequence number holds a wire.StoredMessage.

@@ -56,6 +56,27 @@ func (w *Workflow) MakeEntry(dueTime id.Time, timerName string) []byte {
 	return w.Partition.makeEntry(w.Key.GetPoolKey(), dueTime, w.Key.ID, timerName)
 }
 
+// State is the content of a KindState record.
+type State struct {
+	StepCount, ActivationNumber uint64
+	Data                        []byte
+}
+
+// GetState returns the state, whose row must be loaded. Its data aliases the Reader's buffer.
+func (w *Workflow) GetState() State {
+	data, _ := w.Partition.Get(w.MakeKey(KindState))
+	stepCount, countLength := binary.Uvarint(data)
+	number, numberLength := binary.Uvarint(data[countLength:])
+	return State{stepCount, number, data[countLength+numberLength:]}
+}
+
+// PutState is the inverse of GetState.
+func (w *Workflow) PutState(batch *partition.Batch, state State) {
+	var buffer [2 * binary.MaxVarintLen64]byte
+	header := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], state.StepCount), state.ActivationNumber)
+	batch.Put(w.MakeKey(KindState), header, state.Data)
+}
+
 // SaveControl makes next the control record, and appends the changes to that record, the schedule and the listing. The
 // caller must propose batch.
 func (w *Workflow) SaveControl(batch *partition.Batch, next Control) {

@@ -1,7 +1,6 @@
 package workflowcore
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -240,7 +239,7 @@ func TestPipelineWaitsForCommits(t *testing.T) {
 	f.advanceTime(0)
 	stepCount := 0
 	for ; len(f.tasks) > stepCount; stepCount++ {
-		f.finishTask(f.tasks[stepCount], &keelsonv1.TaskResult{State: bytes.Repeat([]byte{byte(stepCount)}, 1<<20)})
+		f.finishTask(f.tasks[stepCount], &keelsonv1.TaskResult{State: make([]byte, 1<<20)})
 	}
 	testutil.RequireValue(f, "the count of uncommitted steps", stepCount, activation.MaxUncommittedBytes>>20)
 	f.advanceTime(0)

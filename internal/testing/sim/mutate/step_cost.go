@@ -1,10 +1,6 @@
 package main
 
 var _ = registerMutants([]mutant{
-	{name: "state-delta-ignored", edits: []edit{{recordPath + "state.go", "if !stored.hasDelta {", "if true {"}}},
-	{name: "base-survives-its-delta", test: "TestDiscardOfOneStateRowDeletesTheOther", testPackage: workflowTests, edits: []edit{
-		{maintenancePath + "discard.go", "isDeltaDiscarded := repaired.mayHaveDelta &&", "isDeltaDiscarded := false &&"},
-	}},
 	{name: "moved-timer-keeps-its-bound", test: "TestCallFollowsTimerThatStepBackHasMoved", testPackage: workflowTests, edits: []edit{
 		{activationPath + "timer.go", "if indexTime < next.MinTimerTime {", "if false {"},
 	}},
