@@ -18,23 +18,24 @@ type idleSet struct {
 	// Both lists are ordered by the time of the last use. probation has the instances that are idle for the first time.
 	probation, protected intrusive.List[*Instance]
 	maxCount             int
-	// isCrowded is true from the time at which the set exceeds maxCount until the idle timeout empties probation.
-	isCrowded bool
+	// probationLimitDeadline is one idle timeout after the set last exceeded maxCount. Until then probationDivisor applies.
+	probationLimitDeadline time.Duration
 }
 
 // addInstance may unload any instance.
-func (s *idleSet) addInstance(w *Instance, now time.Duration) {
+func (s *idleSet) addInstance(w *Instance, now, idleTimeout time.Duration) {
 	list := &s.probation
 	if w.wasIdle {
 		list = &s.protected
 	}
 	w.idleSince, w.wasIdle = now, true
 	list.PushLink(&w.idleLink, w)
-	isFull := s.probation.GetLength()+s.protected.GetLength() > s.maxCount
-	s.isCrowded = s.isCrowded || isFull
+	if s.probation.GetLength()+s.protected.GetLength() > s.maxCount {
+		s.probationLimitDeadline = now + idleTimeout
+	}
 	// Two instances leave for each new one, so that probation shrinks without a pause.
 	for range 2 {
-		if s.isCrowded && s.probation.GetLength() > s.maxCount/probationDivisor+1 {
+		if now < s.probationLimitDeadline && s.probation.GetLength() > s.maxCount/probationDivisor+1 {
 			unloadFirst(&s.probation)
 		}
 	}
@@ -69,5 +70,4 @@ func (s *idleSet) unloadExpired(latestTime time.Duration) {
 	for oldest := s.findOldest(); oldest != nil && oldest.idleSince <= latestTime; oldest = s.findOldest() {
 		oldest.unload()
 	}
-	s.isCrowded = s.isCrowded && s.probation.GetLength() > 0
 }

@@ -101,7 +101,7 @@ func (w *Instance) Retain() {
 		return
 	}
 	e := w.table.engine
-	e.idleInstances.addInstance(w, e.runner.GetTime())
+	e.idleInstances.addInstance(w, e.runner.GetTime(), e.idleTimeout)
 }
 
 // EndInspection is Retain for a use that does not restart the idle timeout.

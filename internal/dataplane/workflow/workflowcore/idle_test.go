@@ -34,3 +34,23 @@ func TestWorkflowsThatRunOnceDoNotDisplaceOthers(t *testing.T) {
 	runOnce("later", limit)
 	testutil.RequireValue(t, "the instance count after a pause", f.countInstances(), limit)
 }
+
+func TestReducedIdleLimitEndsAfterBurst(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	limit := f.config.MaxIdleActivations
+	for index := range 2 * limit {
+		f.runCall(fmt.Sprint("burst", index), makeState("state"))
+	}
+	// At all times, one workflow that has run only once is within its idle timeout.
+	for index := range 4 {
+		f.advanceTime(defaultIdleTimeout / 2)
+		f.runCall(fmt.Sprint("single", index), makeState("state"))
+	}
+	for index := range limit / 2 {
+		f.runCall(fmt.Sprint("later", index), makeState("state"))
+	}
+	if count := f.countInstances(); count < limit/2 {
+		t.Fatalf("%d workflows are in memory, expected at least %d", count, limit/2)
+	}
+}
