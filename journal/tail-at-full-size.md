@@ -6,6 +6,7 @@
 2. On one quiet machine with 600 nodes and the brief's counts: have this release's changes of the manager, which ran on at most 120 nodes, slowed a rack's failover, a restart or a repair?
 3. On 50 machines, with the changed client and balancer: does every phase of the script pass, so that the large run is not spent on a mistake?
 4. On 500 machines: does the brief's fleet fail no call through a rack's loss with the leader, an upgrade, a healed split and a repair? Each client then has 500 connections, and the slowest of 500 hosts decides whether a call fails.
+5. On 50 machines, with the fixes that followed: does every phase fail no call in one run of one build, and do calls still fail after a heal?
 
 **No answer was wrong, the ledger was exact, and every preloaded item was read back. The goals of no failed call, of a p99 within five times the median and of a primary within 1 s are missed at full size.**
 
