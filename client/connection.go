@@ -88,8 +88,6 @@ type callStart struct {
 	// timeout is that of pendingCall.
 	timeout time.Duration
 	permit  permitUse
-	// isResumed is that of permitRequest.
-	isResumed bool
 }
 
 // startCall sets request.Id and sends request. After an error nothing was sent and no event follows.
@@ -102,9 +100,6 @@ func (c *connection) startCall(ctx context.Context, request *wire.Request, event
 	if c.closed {
 		c.mutex.Unlock()
 		return c.conn.Err()
-	}
-	if start.isResumed {
-		c.window.control.RecordResumedCall()
 	}
 	if start.permit == permitNeeded && !c.window.tryAcquirePermit(call.startTime) {
 		c.mutex.Unlock()

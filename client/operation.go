@@ -217,7 +217,7 @@ func (o *operation) startCall(connected *connection, now time.Time, permit permi
 	o.request.TimeoutMs = uint32(min(max(o.deadline.Sub(now), 0)/time.Millisecond+1, math.MaxUint32))
 	o.applyPartitionLead()
 	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
-	start := callStart{now: now, deadline: o.deadline, timeout: o.deadline.Sub(o.startTime), permit: permit, isResumed: o.hasSearched}
+	start := callStart{now: now, deadline: o.deadline, timeout: o.deadline.Sub(o.startTime), permit: permit}
 	return connected.startCall(o.ctx, &o.request, o.events, start)
 }
 

@@ -7,6 +7,9 @@ after half of their timeout, or at once. A pause of the host, a longer path and 
 
 The goal: a call fails for overload only while a node is overloaded, and an overload ends with its cause.
 
+An independent test then found four regressions. [The resumed calls' limit is deleted](bugs/resume-limit-refused-slow-calls.md), [a stall is withheld only for a congested quorum](bugs/withheld-stall-kept-cut-off-primary.md),
+[the base delay follows a longer path](bugs/distant-client-stayed-at-four-calls.md), and [random loss is open](bugs/random-loss-throttles-calls.md). The figures below precede that.
+
 ## Designs
 
 - **Floor of 1.** `minWindowLimit = 1` in e52fa8eb, which removes the pauses.

@@ -72,15 +72,18 @@ A healthy primary stalled because its only other voter was starved. The manager 
 
 50 nodes of 2 cores in 10 racks had the same load and counts for each node.
 
-| | `50ae97f7`, before any change | `38fea0f7`: the first new balancer |
-|---|---|---|
-| CPU time stolen | 8% | 12% |
-| Steady, 150 s: failed calls; write p50, p99 | 0; 13.0, 69 ms | 0; 15.0, 70 ms |
-| Moves of primaries in it | 339 | **2,013** |
-| Echo program: p50, p99 | 2.3, 46 ms | |
-| A rack with the leader: primaries after; failed calls | 0.57 s; 0 | 0.68, 0.71, 0.88, 0.76, 0.66 s; 0 |
-| Split: failed calls in the 10 s after the heal | 510 | |
-| Upgrade; repair; failed calls | | 73 s; 19 s; 0 |
+| | `50ae97f7`, before any change | `38fea0f7`: the first new balancer | `71e1e729`: with the fixes from the large runs |
+|---|---|---|---|
+| CPU time stolen in the steady load | 8% | 12% | 13% |
+| Steady, 120 to 150 s: failed calls; write p50, p99 | 0; 13.0, 69 ms | 0; 15.0, 70 ms | 0; 15.6, 91 ms |
+| Moves of primaries in it | 339 | **2,013** | 677 |
+| Echo program: p50, p99 | 2.3, 46 ms | | 2.8, 23 ms |
+| A rack with the leader: primaries after; failed calls | 0.57 s; 0 | 0.68, 0.71, 0.88, 0.76, 0.66 s; 0 | 0.55 s; 0 |
+| Split: failed calls in the 10 s after the heal | 510 | | 3, with [a limit that is since deleted](bugs/resume-limit-refused-slow-calls.md) |
+| Upgrade; repair of a rack; failed calls | | 73 s; 19 s; 0 | 67 s; 19 s; 0 |
+| Twice the load: failed calls; write p99; calls over 2 s | 0; 291 ms; 91 | | 0; 127 ms; 0 |
+
+The hosts differ between these runs, so **they show no gain in the usual p99.**
 
 - **Wrong guess: a host steals in long pauses.** A real-time thread on a machine that lost 45% woke over 5 ms late 138 times in 30 s, over 20 ms twice, and at most 34 ms. Such a machine is slow, not paused.
   The earlier reproduction with pauses of up to 220 ms had therefore tuned the verdict to the wrong signal. Nodes with 2 to 4 times the median request time kept or gained primaries.
@@ -100,4 +103,4 @@ Neither finished the rolling restart within that scenario's 117 s, so the repair
 - A's repair was cancelled in favor of B. So no build ran every phase.
 - The report had no measure of a rack's own failovers, which is why the earlier run could not observe the last. It now counts the partitions whose primary was on a victim, which showed the rise from 7 to 46.
 
-The runs took 865 core-hours: 40 on 50 machines, 8 on one, and 817 on 500, of which 150 were the start.
+The runs took 888 core-hours: 63 on 50 machines, 8 on one, and 817 on 500, of which 150 were the start.

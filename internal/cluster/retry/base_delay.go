@@ -13,7 +13,9 @@ type baseDelay struct {
 	minDelay, previousMinDelay, periodEnd time.Duration
 }
 
-func makeBaseDelay() baseDelay { return baseDelay{minDelay: math.MaxInt64} }
+func makeBaseDelay() baseDelay {
+	return baseDelay{minDelay: math.MaxInt64, previousMinDelay: math.MaxInt64}
+}
 
 // addSample returns the base delay, which is at most delay. A period ends only without congestion, because the
 // minimum would otherwise follow a standing queue.

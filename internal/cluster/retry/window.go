@@ -21,8 +21,6 @@ const (
 	minUnreportedLimit = 4.0
 	// reconnectLimit bounds the burst of the calls that have waited for a new connection.
 	reconnectLimit = 256
-	// resumeLimit bounds that of the calls that have waited for a primary, beyond twice the recent calls in flight.
-	resumeLimit = 32
 	// A congested round multiplies the limit by minCutFactor to maxCutFactor. Below 1, it at most halves it.
 	minCutFactor, maxCutFactor = 0.25, 0.8
 	// Another round adds limitIncrement, which equalizes the connections, and a part of the limit. That part reaches
@@ -41,11 +39,9 @@ const (
 type Window struct {
 	limit float64
 	// threshold is half of the limit in use before the latest run of cuts. Below it the limit doubles, as in TCP's slow start.
-	threshold float64
-	// inFlightCount is that of the latest sample.
-	inFlightCount int
-	base          baseDelay
-	roundStart    time.Duration
+	threshold  float64
+	base       baseDelay
+	roundStart time.Duration
 	// followsCut is true if the round began with a cut.
 	followsCut bool
 	// resumeTime ends the pause of a limit below 1.
@@ -85,12 +81,6 @@ func (w *Window) HasRoom(now time.Duration, inFlightCount int) bool {
 	return float64(inFlightCount) < w.limit && (w.limit >= 1 || now >= w.resumeTime)
 }
 
-// RecordResumedCall precedes HasRoom for a call that has waited for a primary. All calls of an outage resume at once, and
-// new ones could not pass them in the sockets or in the node.
-func (w *Window) RecordResumedCall() {
-	w.limit = min(w.limit, float64(2*w.inFlightCount+resumeLimit))
-}
-
 // IsCongested reports whether the limit has recently been cut. Silence then suggests lost packets, not a failure.
 func (w *Window) IsCongested(now time.Duration) bool { return now < w.congestedUntil }
 
@@ -127,8 +117,9 @@ func (s *RoundSample) computeLoad(queueDelay time.Duration) (load, floor float64
 
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
-	w.inFlightCount = sample.InFlightCount
-	base := w.base.addSample(now, sample.NetworkDelay, w.limit == maxWindowLimit)
+	// A delay that remains at the lowest limit without a report is that of the path.
+	isUncongested := w.limit == maxWindowLimit || w.limit <= minUnreportedLimit && !sample.WasCongested
+	base := w.base.addSample(now, sample.NetworkDelay, isUncongested)
 	load, floor := sample.computeLoad(sample.NetworkDelay - base)
 	switch {
 	case load > 1:

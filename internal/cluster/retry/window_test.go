@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -302,12 +303,24 @@ func TestDelayCountsOnlyBesideCongestionAndAboveRecentMinimum(t *testing.T) {
 	}
 }
 
-func TestResumedCallsStartNearRecentLoad(t *testing.T) {
+func TestPathAboveHalfOfTimeoutEndsLimit(t *testing.T) {
+	distant := RoundSample{NetworkDelay: 2 * maxQueueDelay}
+	rerouted, reconnected := MakeWindow(), MakeWindow()
+	addRounds(&rerouted, addRounds(&rerouted, 0, 1, RoundSample{}), 200, distant)
+	testutil.RequireValue(t, "the limit 20 s after the path has grown", rerouted.limit, maxWindowLimit)
+	reconnected = reconnected.MakeSuccessor()
+	addRounds(&reconnected, time.Second, 30, distant)
+	testutil.RequireValue(t, "the limit 3 s after a reconnection without any earlier response", reconnected.limit, maxWindowLimit)
+}
+
+// Random loss keeps TCP in its recovery for a constant part of the time, whatever the load.
+func TestRandomLossLeavesRoomForUsualCalls(t *testing.T) {
 	w := MakeWindow()
-	now := addRounds(&w, 0, 1, RoundSample{})
-	if w.RecordResumedCall(); !w.HasRoom(now, 2*16+resumeLimit-1) || w.HasRoom(now, 2*16+resumeLimit) {
-		t.Errorf("the limit is %v with 16 calls in flight, expected %d", w.limit, 2*16+resumeLimit)
+	var violation error
+	if now := addRounds(&w, 0, 600, RoundSample{LossPercent: 30, WasCongested: true}); !w.HasRoom(now, 15) {
+		violation = fmt.Errorf("the limit is %v after a minute without any queue, expected at least 16", w.limit)
 	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestOnlyCongestedConnectionLimitsLocates(t *testing.T) {

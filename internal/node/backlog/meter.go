@@ -56,11 +56,10 @@ func (d Delays) ComputeQuorumDelay(voters []*wire.Member) Delay {
 	return findMedians(delays)
 }
 
-// HasCongestedLink reports whether the link to one of voters is congested. A stall of their primary is then no reason to
-// replace it: the reconfiguration would wait in the same queues, and add to them. If only this node's links are slow,
-// the manager lowers its weight.
-func (d Delays) HasCongestedLink(voters []*wire.Member) bool {
-	return slices.ContainsFunc(voters, func(voter *wire.Member) bool { return d[id.Node(voter.NodeId)].WasCongested })
+// ExplainsStall reports whether the links to a whole quorum of voters deliver, but are congested. A stall of their primary is
+// then no reason to replace it: the reconfiguration would wait in the same queues, and add to them.
+func (d Delays) ExplainsStall(voters []*wire.Member) bool {
+	return len(voters) > 0 && d.ComputeQuorumDelay(voters).WasCongested
 }
 
 // medianKey is no node's ID.

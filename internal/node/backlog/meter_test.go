@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -105,7 +106,7 @@ func TestOnlyDeliveringLinkIsCongested(t *testing.T) {
 			state.UnsentBytes += 1000 - capacityBytes
 			state.SentBytes += capacityBytes
 			state.AcknowledgedBytes = state.SentBytes
-			if delay, _ := meter.addSample(now, state); (Delays{2: delay}).HasCongestedLink([]*wire.Member{{NodeId: 1}, {NodeId: 2}}) {
+			if delay, _ := meter.addSample(now, state); (Delays{2: delay}).ExplainsStall([]*wire.Member{{NodeId: 1}, {NodeId: 2}}) {
 				congestedTime += sampleInterval
 			}
 		}
@@ -114,4 +115,19 @@ func TestOnlyDeliveringLinkIsCongested(t *testing.T) {
 	testutil.RequireValue(t, "the congested time at the capacity", measureCongestedTime(1000), 0)
 	testutil.RequireValue(t, "the congested time at twice the capacity", measureCongestedTime(500).Round(time.Second), time.Minute)
 	testutil.RequireValue(t, "the congested time after a cut", measureCongestedTime(0).Round(time.Second), congestionMemory)
+}
+
+func TestCongestedMinorityExplainsNoStall(t *testing.T) {
+	for _, test := range []struct{ voterCount, quorumLinkCount int }{{3, 2}, {4, 2}, {5, 3}} {
+		delays, voters := Delays{}, []*wire.Member{{NodeId: 1}}
+		for index := range test.voterCount - 1 {
+			voters = append(voters, &wire.Member{NodeId: uint64(index + 2)})
+		}
+		for index, voter := range voters[1:] {
+			delays[id.Node(voter.NodeId)] = Delay{WasCongested: true}
+			if isExplained := delays.ExplainsStall(voters); isExplained != (index+1 >= test.quorumLinkCount) {
+				t.Errorf("with %d voters and %d congested links: got %v, expected true from %d links on", test.voterCount, index+1, isExplained, test.quorumLinkCount)
+			}
+		}
+	}
 }

@@ -142,7 +142,7 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 // SendResponse implements nodecore.ShardOutput.
 func (r *shardRunner) SendResponse(response *wire.ReplicaResponse) {
 	if response.Type == wire.ResponseType_RESPONSE_TYPE_STALLED &&
-		r.node.backlog.GetDelays().HasCongestedLink(r.voters[id.Partition(response.Partition)]) {
+		r.node.backlog.GetDelays().ExplainsStall(r.voters[id.Partition(response.Partition)]) {
 		return // The primary repeats it.
 	}
 	r.output.replicaResponses = append(r.output.replicaResponses, response)
