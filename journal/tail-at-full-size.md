@@ -72,7 +72,7 @@ A healthy primary stalled because its only other voter was starved. The manager 
 
 50 nodes of 2 cores in 10 racks had the same load and counts for each node.
 
-| | `50ae97f7`, before any change | `38fea0f7`: the first new balancer | `71e1e729`: with the fixes from the large runs |
+| | `50ae97f7`, before any change | `38fea0f7`: the first new balancer | `d17312b3`: with the fixes from the large runs |
 |---|---|---|---|
 | CPU time stolen in the steady load | 8% | 12% | 13% |
 | Steady, 120 to 150 s: failed calls; write p50, p99 | 0; 13.0, 69 ms | 0; 15.0, 70 ms | 0; 15.6, 91 ms |
