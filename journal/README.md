@@ -46,6 +46,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Placement and repair
 
+- [Peers measure which node is slow](late-acknowledgements.md)
+- [Copies of every run's stored blocks](slices-in-copies.md)
 - [Placement in cells, and balancing from above the mean to below it](placement.md)
 - [Zones](zones.md)
 - [Replicas follow the disks](disk-balance.md)
@@ -76,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The request path
 
 - [One event loop for a lone client and a full load](event-loop.md)
+- [One core with the second sync](second-sync-and-one-core.md)
 - [The event loop on many cores](loop-on-many-cores.md)
 - [The request path on one core, and what is missing to 20,000 ops/s](one-core-request-path.md)
 - [Where the time goes on one core, and why the slowest requests are slow](where-the-time-goes-one-core.md)
@@ -94,7 +97,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Overload and isolation
 
-- [An overload of the network must end with its cause](saturated-links.md)
+- [An overload of the network must end with its cause](saturated-links.md), revised in [Who knows that a link is overloaded](overload-signals.md)
 - [Goodput at three times the peak load](overload.md)
 - [A saturated network must not collapse the cluster](overload-collapse.md), revised in [saturated-links.md](saturated-links.md)
 - [How a client finds a new primary without a retry storm](client-retries.md)
@@ -113,6 +116,8 @@ Each file records one design decision: the problem, the options with their numbe
 ## Workflows
 
 - [A window for tasks that time out in a worker's queue](backlog-window.md)
+- [Where a step of `shipment-steps` goes](cold-steps.md)
+- [A state as a base and a delta](state-deltas.md), undone
 - [A worker's start queue](start-queue.md)
 - [The change feed](change-feed.md)
 - [The workflow model](workflow-model.md)
@@ -204,3 +209,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [One unattended run for the scale target, rehearsed on 50 and 200 machines](scale-rehearsal.md)
 - [Overload control and balancing on real machines, and how long a call waits in its client](rehearsal-with-balancing.md)
 - [Where the time goes at the target's load, on 500 machines](where-the-time-goes-at-scale.md)
+- [The tail at full size: the brief's fleet and its failures on 500 machines](tail-at-full-size.md)
+- [Fleet scenarios on one machine](fleet-scripts.md)
