@@ -62,7 +62,7 @@ Each follows a change of the product.
 
 ### As strict
 
-- `TestPipelineWaitsForCommits` has the same assertions. Its states now differ, so that no delta shrinks them.
+- `TestPipelineWaitsForCommits` has the same assertions. Its states differed, so that no delta shrank them; that was reverted with [the deltas](state-deltas.md).
 - `TestMemoryIsBounded` runs each workflow twice, and `TestWorkflowsThatRunOnceDoNotDisplaceOthers` has a tighter limit for those that run once.
 - `TestClaimExceedsLatestRestoreAndOriginal` keeps its cases and gains one. `TestPrimariesSettleNearSaturation` was an expected failure, and keeps its limit.
 - `new-leader-refills-outlier` became `balancing-refills-outlier`, with the same edit, and `new-leader-forgets-weights`. Both are detected.

@@ -1,5 +1,8 @@
 # A state as a base and a delta
 
+**Undone before the release.** The base [kept every value that a step had deleted or replaced](bugs/state-delta-kept-deleted-values.md), on the disks and in all later backups.
+Any delta keeps old values, so states are stored whole again. The code is in `ba33afe1`, and the rest of this file describes it.
+
 ## The problem
 
 A step of `shipment-steps` changes one counter in 2.2 KB of JSON. Three replicas logged, flushed and merged the whole state: 9.5 KB of WAL,
