@@ -5,7 +5,25 @@
 A step cost the nodes 231 µs against a goal of 120, and its p99 was 50 ms at 2,000 steps/s a core, against 20 ms at 6,000. A trivial step cost 27% more than in release 0.4.0.
 **All three goals are still missed.** [step-cost.md](step-cost.md) has the earlier work.
 
-## Result
+**The state deltas were [undone](bugs/state-delta-kept-deleted-values.md) afterwards.** Only the next section measures the build without them. Every other figure of the new build in `shipment-steps`,
+the profile and the limit included, is with deltas. Trivial steps never had one.
+
+## Without deltas
+
+Three one-core nodes and five generators ran a closed loop on tmpfs, on 8 cores of a busy machine. Each build had its own directory, with 15 s of steps on two-core nodes after the preload.
+A run restarted the nodes, and took 8 s after 3 s of warm-up. Two builds alternated in each series.
+
+| Build | First series, µs a step | Second series | KB of WAL; flushed, for a step of one run |
+|---|---|---|---|
+| `e52fa8eb` | | 190, 200, 186 | 11.3; 3.5 |
+| `3f5acea2`, with deltas | 172, 144, 141, 137 | | 2.8; 0.7 |
+| `99817c9b`, without | 149, 152, 142, 174 | 142, 180, 237 | 9.4; 3.6 |
+
+The host's speed varied: a constant loop took 15 to 22% longer in the runs of 172 and 237 µs. The ranges overlap, so these runs establish neither the cost of the revert nor the gain over `e52fa8eb`.
+They also understate that cost, because tmpfs has no device and a closed loop defers merges. At a fixed rate, deltas had saved about [9%](#each-change). The p99 was not measured again at fixed rates.
+`99817c9b` also has [the fix of the idle limit](bugs/burst-kept-idle-limit-reduced.md), which acts only after 30 s.
+
+## Result with deltas
 
 Three one-core nodes with `--memory 256MiB` ran on a quiet 32-core machine with a local disk, beside six one-core generators that each have a worker. After the preload, 30 s of
 steps on 4-core nodes gave most popular workflows a timer, and a delta. Each run then restarted the nodes, and ran each rate for 8 s after 3 s of warm-up. The builds alternated.
@@ -58,7 +76,7 @@ The counts are from tmpfs on a busy machine, at 3,000 steps/s a core after 22 s 
 
 | Change | What was wrong | Gain by itself |
 |---|---|---|
-| [A state as a base and a delta](state-deltas.md) | Each step wrote 2.2 KB on three replicas | Alternately with and without it: 231, 251 and 258 µs against 274, 280 and 267, for 0.4 to 0.7 more disk reads. At 128 to 512 KiB of state, 6.3 ms became 2.1 (one pair, with all changes) |
+| [A state as a base and a delta](state-deltas.md), undone | Each step wrote 2.2 KB on three replicas | Alternately with and without it: 231, 251 and 258 µs against 274, 280 and 267, for 0.4 to 0.7 more disk reads. At 128 to 512 KiB of state, 6.3 ms became 2.1 (one pair, with all changes) |
 | A lower bound of the timers in the control record | Each activation with a timer scanned its timers, in a second load, for one that the call must not overtake | 0.33 to 0.55 disk reads a step fewer |
 | A large row needs more reads to stay in the row cache | The four reads of one step promoted every state, and each displaced twenty small rows that save as much | 1.94 reads a step became 1.43 to 1.50; in a model, 2.56 became 1.58. The hit ratio of the model of `tracking` fell from 0.479 to 0.477 |
 | Up to three keys of a load are read together | Each waited for the previous one, and so for a cycle | Up to two cycles of latency; not timed |
