@@ -26,3 +26,17 @@ In all six runs no call failed, and the slow node had no primary.
 |---|---|---|---|---|
 | `8ccf68f4` | 20,589, 33,191, 32,961 | 38, 27, 29 | 39, 31, 30 | 3 of 3 |
 | `e52fa8eb` | 25,436, 24,643, 28,805 | 64, 63, 69 | 249, 129, 156 | 0 of 3 |
+
+## The other scenarios
+
+These ran on `49133e4f`, on a contended host, or on `2c325af4`, on a quiet one. The scenarios above were not repeated after the last change of the window.
+
+| Scenario | Passed | Failures |
+|---|---|---|
+| Overload of links of 10 Mbit/s | 3 of 3 | |
+| Four hot partitions on one node | **1 of 3** | 316 failed calls on the contended host. On the quiet one, a p99 of 61 ms against 27 after moves by hand |
+| A node with packet loss | 2 of 2 | |
+| 120 nodes: a rack's loss, a restart and a cold start | **2 of 3** | Primaries 2.35 s after the rack's loss, on the contended host |
+| A zone's loss; distant zones; unequal disks; peers after repairs; a backup's reads | 3 of 3 each | |
+
+**A rebuild of 20 GB from disks, with its source lost for good, has no result.** On the contended host it filled the disk's 79 GB after 671 s, where three replicas need 60, and was stopped after 840 s. No log was kept, so a fault of the product is not excluded.

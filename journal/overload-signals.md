@@ -116,6 +116,7 @@ A lowest limit of 4 instead of 16 calls for a shedding node gave 82%, with more 
 
 ## Still open
 
+- An independent test overloaded a client's own uplink. Its goodput fell to 29 to 48% in four runs, where the client of 0.5.0 kept 100%. The likely cause is the tolerated queue of half the timeout; that was not traced.
 - The 2 s of `was_congested` and a path that has just grown can still throttle a client to one call, as in the first table. The base delay now follows a path within 10 s, which was added after those runs.
 - With a few calls on each of hundreds of connections, no window is full after a heal, so new calls cannot pass the old ones. On 500 machines that were 80% busy, 0.8% of the calls of the next 5 s failed, half of them in the first second.
   The cluster served 1.5 times its usual rate for 3 s. That run had the reports, but not the last two kept steps. A limit across a client's connections was not tried.

@@ -11,3 +11,5 @@ Only if none exists does it require the absence of all, which no expiry can viol
 **Cost.** Replacing the 20,000 items takes 0.14 s (one run on a busy machine). After a conflict, the write still reads the absent items that sort before the first present one, at most 1,000.
 
 **Test.** `TestWriteOfShortLivedItemsKeepsItsGuardWhileAnotherItemChanges` checks the conditions and the number of reads. The finder's proxy holds the ninth attempt, which no longer occurs, so it was set to hold the second.
+
+**Still open.** A further independent test showed that the fix is incomplete. If items expire in the order of their keys, `findPresentItem` picks the next to expire, and after 8 conflicts the write has no guard. Reading the longest-lived item first is untried.
