@@ -212,7 +212,7 @@ func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
 			return cmp.Or(orderZoneFirst(target.Zone, x, y), compareReplicaLoads(y, x))
 		})
 		for rank, source := range sources {
-			if rank >= maxSourceCount && !sharesRack(source, target) || isZoneTaken(source, target) {
+			if rank >= maxSourceCount && !SharesRack(source, target) || isZoneTaken(source, target) {
 				continue
 			}
 			if partition, found := b.choosePartition(source, target); found {

@@ -42,20 +42,31 @@ func divideIntoCells(candidates []*candidate, zoneCount, rackCount int) []cell {
 	return append(cells[:max(len(cells)-1, 0)], cell{candidates: candidates[lastStart:]})
 }
 
-// matchBalanced returns a predicate for the subsets of candidates that hold the groups in about their proportions.
+// matchBalanced returns a predicate for the subsets of candidates that hold the groups in about their proportions, and
+// allow the same spread.
 func matchBalanced(candidates []*candidate, groupCount int, getGroup func(*candidate) int) func([]*candidate) bool {
 	sizes := countByGroup(candidates, groupCount, getGroup)
+	spread := measureSpread(sizes)
 	return func(members []*candidate) bool {
-		usedCount := 0
-		for group, count := range countByGroup(members, groupCount, getGroup) {
-			usedCount += min(count, 1)
+		counts := countByGroup(members, groupCount, getGroup)
+		for group, count := range counts {
 			share := float64(count) / float64(len(members))
 			if share > shareTolerance*max(1.0/minCellSize, float64(sizes[group])/float64(len(candidates))) {
 				return false
 			}
 		}
-		return usedCount >= min(groupCount, minCellSize)
+		return measureSpread(counts) == spread
 	}
+}
+
+// measureSpread returns, at index i, how many replicas of a partition fit into groups of these sizes with at most i+1 in each.
+func measureSpread(sizes []int) (replicaCounts [minCellSize]int) {
+	for index := range replicaCounts {
+		for _, size := range sizes {
+			replicaCounts[index] = min(replicaCounts[index]+min(size, index+1), minCellSize)
+		}
+	}
+	return replicaCounts
 }
 
 func countByGroup(candidates []*candidate, groupCount int, getGroup func(*candidate) int) []int {

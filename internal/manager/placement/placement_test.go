@@ -119,7 +119,7 @@ func (l *layout) requireEven(t *testing.T) {
 func (l *layout) requireSpread(t *testing.T) {
 	t.Helper()
 	topology := MeasureTopology(l.nodes, false)
-	rackCount := topology[0].rackCount
+	rackCount := len(topology.zones[0].racks)
 	for index, replicas := range l.partitions {
 		racks, nodes := map[string]bool{}, map[*Node]bool{}
 		for _, n := range replicas {

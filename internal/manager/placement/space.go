@@ -114,10 +114,8 @@ func omitShortOfSpace(nodes []*Node, replicaCount int) []*Node {
 		return nodes
 	}
 	others := slices.DeleteFunc(slices.Clone(nodes), (*Node).isShortOfSpace)
-	for _, usesZones := range []bool{false, true} {
-		if !MeasureTopology(others, usesZones).IsEquivalent(MeasureTopology(nodes, usesZones), replicaCount) {
-			return nodes
-		}
+	if !MeasureTopology(others, true).IsEquivalent(MeasureTopology(nodes, true), replicaCount) {
+		return nodes
 	}
 	return others
 }

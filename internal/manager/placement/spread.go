@@ -7,27 +7,44 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// zoneCrowding is the crowding of one replica in the same zone. It exceeds that of all replicas in one rack.
-const zoneCrowding = 16
+const (
+	// zoneCrowding is the crowding of one replica in the same zone. It exceeds that of all replicas in one rack.
+	zoneCrowding = 16
+	// quorumCrowding is that of a rack without which the partition has no quorum. It exceeds that of all replicas in one zone.
+	quorumCrowding = 16 * zoneCrowding
+)
 
 // mayShareZone is also true if a zone is unknown. Nodes that get their zones one at a time therefore attract no
 // replicas, and a node that has been started without its zone never counts as a further one.
 func mayShareZone(a, b string) bool { return a == b || a == "" || b == "" }
 
-// sharesRack allows different zones to use the same rack names.
-func sharesRack(a, b *Node) bool { return a.Rack == b.Rack && mayShareZone(a.Zone, b.Zone) }
+// SharesRack allows different zones to use the same rack names.
+func SharesRack(a, b *Node) bool { return a.Rack == b.Rack && mayShareZone(a.Zone, b.Zone) }
 
-// MeasureCrowding rates n as the location of a replica beside those on nodes, other than except. It orders by the
-// number of those in the zone of n, and then in its rack. Lower is better.
+// MeasureCrowding rates n as the location of a replica beside those on nodes, other than except. Lower is better. It orders
+// by whether the rack of n would hold half of the replicas, by their number in the zone of n, and then in its rack. Without the
+// first criterion, a node in an unused rack but without a zone would be the last choice.
 func MeasureCrowding(nodes []*Node, n, except *Node) int {
-	crowding := 0
+	return measureCrowdingAt(nodes, n.Zone, n.Rack, except)
+}
+
+func measureCrowdingAt(nodes []*Node, zone, rack string, except *Node) int {
+	keptCount, zoneCount, rackCount := 0, 0, 0
 	for _, other := range nodes {
-		if other != except && mayShareZone(other.Zone, n.Zone) {
-			crowding += zoneCrowding
-			if other.Rack == n.Rack {
-				crowding++
+		if other == except {
+			continue
+		}
+		keptCount++
+		if mayShareZone(other.Zone, zone) {
+			zoneCount++
+			if other.Rack == rack {
+				rackCount++
 			}
 		}
+	}
+	crowding := zoneCount*zoneCrowding + rackCount
+	if rackCount > 0 && 2*(rackCount+1) > keptCount {
+		crowding += quorumCrowding
 	}
 	return crowding
 }
@@ -58,83 +75,97 @@ func orderZoneFirst(zone string, a, b *Node) int {
 	}
 }
 
-// Topology lists the zones that have eligible nodes, by name.
-type Topology []zoneSize
-
-type zoneSize struct {
-	name                 string
-	nodeCount, rackCount int
+// Topology lists the zones and racks that have eligible nodes.
+type Topology struct {
+	// zones is sorted by name. The nodes without a zone form the one with the name "".
+	zones []zoneSize
+	// Unless usesZones is true, a replica moves only for the sake of racks.
+	usesZones bool
 }
 
-// MeasureTopology describes the eligible nodes. Unless usesZones is true, they count as one zone of an unknown name.
-func MeasureTopology(nodes []*Node, usesZones bool) (topology Topology) {
-	racks := map[[2]string]bool{}
+type zoneSize struct {
+	name string
+	// racks is sorted by name.
+	racks []rackSize
+}
+
+type rackSize struct {
+	name      string
+	nodeCount int
+}
+
+// MeasureTopology describes the eligible nodes.
+func MeasureTopology(nodes []*Node, usesZones bool) Topology {
+	var zones []zoneSize
 	for _, n := range nodes {
-		if !n.Eligible || usesZones && n.Zone == "" {
+		if !n.Eligible {
 			continue
 		}
-		name := ""
-		if usesZones {
-			name = n.Zone
-		}
-		index, found := slices.BinarySearchFunc(topology, name,
+		zoneIndex, found := slices.BinarySearchFunc(zones, n.Zone,
 			func(z zoneSize, name string) int { return cmp.Compare(z.name, name) })
 		if !found {
-			topology = slices.Insert(topology, index, zoneSize{name: name})
+			zones = slices.Insert(zones, zoneIndex, zoneSize{name: n.Zone})
 		}
-		topology[index].nodeCount++
-		if rack := [2]string{name, n.Rack}; !racks[rack] {
-			racks[rack] = true
-			topology[index].rackCount++
+		z := &zones[zoneIndex]
+		rackIndex, found := slices.BinarySearchFunc(z.racks, n.Rack,
+			func(r rackSize, name string) int { return cmp.Compare(r.name, name) })
+		if !found {
+			z.racks = slices.Insert(z.racks, rackIndex, rackSize{name: n.Rack})
 		}
+		z.racks[rackIndex].nodeCount++
 	}
-	return topology
+	return Topology{zones, usesZones}
 }
 
 // IsEquivalent reports whether FindCrowded has the same results in both topologies for replicaCount replicas.
 func (t Topology) IsEquivalent(other Topology, replicaCount int) bool {
-	return slices.EqualFunc(t, other, func(a, b zoneSize) bool {
-		return a.name == b.name && min(a.nodeCount, replicaCount) == min(b.nodeCount, replicaCount) &&
-			min(a.rackCount, replicaCount) == min(b.rackCount, replicaCount)
+	// A replica never moves to a rack that has half of the replicas.
+	isRackEquivalent := func(a, b rackSize) bool {
+		return a.name == b.name && min(a.nodeCount, replicaCount/2) == min(b.nodeCount, replicaCount/2)
+	}
+	return t.usesZones == other.usesZones && slices.EqualFunc(t.zones, other.zones, func(a, b zoneSize) bool {
+		return a.name == b.name &&
+			(min(len(a.racks), len(b.racks)) >= replicaCount || slices.EqualFunc(a.racks, b.racks, isRackEquivalent))
 	})
 }
 
-// FindCrowded returns the index of a replica that can move to a zone with fewer of the others, or to an unused rack, or
-// else -1. Of several it returns the most crowded, and then the most loaded.
+// FindCrowded returns the index of a replica that can move to a node at which it is less crowded, or else -1. Of several it
+// returns the most crowded, and then the most loaded.
 func (t Topology) FindCrowded(replicas []*Node) int {
 	crowded, highest := -1, 0
 	for index, n := range replicas {
 		crowding := MeasureCrowding(replicas, n, n)
 		isWorse := crowding > highest ||
 			crowded >= 0 && crowding == highest && compareReplicaLoads(n, replicas[crowded]) > 0
-		if isWorse && slices.ContainsFunc(t, func(z zoneSize) bool { return z.reducesCrowding(replicas, n, crowding) }) {
+		if isWorse && (t.usesZones || crowding%zoneCrowding > 0) &&
+			slices.ContainsFunc(t.zones, func(z zoneSize) bool { return t.reducesCrowding(z, replicas, n, crowding) }) {
 			crowded, highest = index, crowding
 		}
 	}
 	return crowded
 }
 
-// reducesCrowding reports whether z has a node at which the replica on moved would have less than crowding.
-func (z zoneSize) reducesCrowding(replicas []*Node, moved *Node, crowding int) bool {
-	if crowding%zoneCrowding == 0 && z.name == "" {
-		return false
-	}
-	keptCount, usedRackCount := 0, 0
-	for index, n := range replicas {
-		if !mayShareZone(n.Zone, z.name) {
+// reducesCrowding reports whether z has a free node at which the replica on moved would have less than crowding.
+func (t Topology) reducesCrowding(z zoneSize, replicas []*Node, moved *Node, crowding int) bool {
+	for _, rack := range z.racks {
+		freeCount := rack.nodeCount
+		for _, n := range replicas {
+			if n.Eligible && n.Rack == rack.name && n.Zone == z.name {
+				freeCount--
+			}
+		}
+		if freeCount <= 0 {
 			continue
 		}
-		if n != moved {
-			keptCount++
+		next := measureCrowdingAt(replicas, z.name, rack.name, moved)
+		if next < crowding && (t.usesZones || next%zoneCrowding < crowding%zoneCrowding) {
+			return true
 		}
-		if !slices.ContainsFunc(replicas[:index], func(other *Node) bool { return sharesRack(n, other) }) {
-			usedRackCount++
+		if next%zoneCrowding == 0 {
+			return false // No rack of z is better than an unused one.
 		}
 	}
-	if keptCount < crowding/zoneCrowding {
-		return keptCount < z.nodeCount
-	}
-	return keptCount*zoneCrowding < crowding && usedRackCount < z.rackCount
+	return false
 }
 
 // keepsSpread reports whether the one of replicas that is on source can move to target, and is no more crowded there.

@@ -62,9 +62,9 @@ func TestCrowdedReplicaHasBetterTarget(t *testing.T) {
 		if index < 0 {
 			for _, moved := range replicas {
 				if slices.ContainsFunc(l.nodes[len(replicas):], func(n *Node) bool {
-					return MeasureCrowding(replicas, n, moved)/zoneCrowding < MeasureCrowding(replicas, moved, moved)/zoneCrowding
+					return MeasureCrowding(replicas, n, moved) < MeasureCrowding(replicas, moved, moved)
 				}) {
-					t.Fatalf("seed %d: no replica is crowded, although a zone with fewer replicas has a free node", seed)
+					t.Fatalf("seed %d: no replica is crowded, although a zone or rack with fewer replicas has a free node", seed)
 				}
 			}
 			continue
@@ -73,6 +73,50 @@ func TestCrowdedReplicaHasBetterTarget(t *testing.T) {
 		target := ChooseTarget(l.nodes, kept, []*Node{moved}, math.MaxInt)
 		if target == nil || MeasureCrowding(kept, target, nil) >= MeasureCrowding(kept, moved, nil) {
 			t.Fatalf("seed %d: replica %d is crowded, but the target %+v is no better", seed, index, target)
+		}
+	}
+}
+
+func countLargestRack(replicas []*Node) (largest int) {
+	counts := map[string]int{}
+	for _, n := range replicas {
+		counts[n.Rack]++
+		largest = max(largest, counts[n.Rack])
+	}
+	return largest
+}
+
+func TestNewTableOnUnequalRacksHasNoQuorumInOneRack(t *testing.T) {
+	for seed := range uint64(200) {
+		l := newLayout(seed)
+		for rack, size := range []int{6 + l.random.IntN(7), 2 + l.random.IntN(3), 2 + l.random.IntN(3)} {
+			l.addNodes(size, func(int) int { return rack })
+		}
+		l.placeTable(30, 5)
+		for index, replicas := range l.partitions {
+			if count := countLargestRack(replicas); count > 2 {
+				t.Fatalf("seed %d: partition %d has %d of 5 replicas in one rack", seed, index, count)
+			}
+		}
+	}
+}
+
+// Each bit of zoneMask gives one node its zone.
+func TestPartialZonesPutNoQuorumIntoOneRack(t *testing.T) {
+	for zoneMask := range 1 << 6 {
+		l := newLayout(1)
+		l.addNodes(6, func(index int) int { return index / 2 })
+		for index, n := range l.nodes {
+			if zoneMask>>index&1 != 0 {
+				n.Zone = "zone-" + n.Rack
+			}
+		}
+		l.placeTable(12, 3)
+		for index, replicas := range l.partitions {
+			repaired := []*Node{replicas[0], replicas[1], ChooseTarget(l.nodes, replicas[:2], replicas[2:], math.MaxInt)}
+			if countLargestRack(replicas) > 1 || countLargestRack(repaired) > 1 || MeasureTopology(l.nodes, false).FindCrowded(replicas) >= 0 {
+				t.Fatalf("zoneMask %06b: partition %d is crowded, or has two replicas in one rack before or after a repair", zoneMask, index)
+			}
 		}
 	}
 }

@@ -97,12 +97,12 @@ func (a *adopter) measureVacancies(target *Node) map[*Node]float64 {
 	vacancies := map[*Node]float64{}
 	for _, n := range a.nodes {
 		a.scanCount += 1 + len(n.peers)/8
-		hasRack, strayCount := sharesRack(n, target), 0
+		hasRack, strayCount := SharesRack(n, target), 0
 		for _, other := range n.peers {
 			if isDistantPeer(n, other) {
 				strayCount += other.sharedCount
 			} else {
-				hasRack = hasRack || sharesRack(other.node, target)
+				hasRack = hasRack || SharesRack(other.node, target)
 			}
 		}
 		if hasRack {

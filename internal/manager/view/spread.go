@@ -25,7 +25,7 @@ func (ts *TableSet) updateSpread(p *Partition) {
 	nodes := ts.nodes.ListLoads(buffer[:0], p.Voters)
 	// After a manager rebuild, the zone and the rack of a silent node are unknown.
 	setCountedFlag(&p.Table.RackDependentCount, &p.isRackDependent, dependsOnOneDomain(nodes,
-		func(a, b *placement.Node) bool { return a.Rack == b.Rack && a.Rack != "" && a.Zone == b.Zone }))
+		func(a, b *placement.Node) bool { return a.Rack != "" && placement.SharesRack(a, b) }))
 	setCountedFlag(&p.Table.ZoneDependentCount, &p.isZoneDependent, dependsOnOneDomain(nodes,
 		func(a, b *placement.Node) bool { return a.Zone != "" && a.Zone == b.Zone }))
 	setCountedFlag(&p.Table.RemotePrimaryCount, &p.HasRemotePrimary,
