@@ -25,6 +25,7 @@ const (
 	LostRange     Kind = "lost_range"
 	ManagerMember Kind = "manager_member"
 	ManagerState  Kind = "manager_state"
+	Network       Kind = "network"
 	// NodesNeeded is an operation that waits for nodes.
 	NodesNeeded Kind = "nodes_needed"
 	// Other is a warning of a node that runs another release.
@@ -62,6 +63,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	LostRange:     {critical, "operations/recovery.md#a-range-that-every-replica-has-lost"},
 	ManagerMember: {warning, "operations/deploy.md#replace-a-manager-member"},
 	ManagerState:  {critical, "operations/runbooks.md#the-manager-has-no-leader"},
+	Network:       {warning, "operations/runbooks.md#nodes-do-not-reach-each-other"},
 	NodesNeeded:   {warning, "operations/runbooks.md#a-node-is-down"},
 	Other:         {warning, "operations/runbooks.md#runbooks"},
 	Overload:      {warning, "operations/runbooks.md#a-node-is-overloaded"},

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -24,6 +25,24 @@ func (h *Host) ProbeQuorums() {
 		probed[hash].representsVoterSet = true
 		probed[hash].confirmation.probeQuorum()
 	}
+}
+
+// CollectPeers adds the other nodes that have a voter of a partition here, or a learner of a primary here.
+func (h *Host) CollectPeers(peers map[id.Node]bool) {
+	addMembers := func(members []*wire.Member) {
+		for _, member := range members {
+			peers[id.Node(member.NodeId)] = true
+		}
+	}
+	for _, r := range h.replicas {
+		if r.role != roleTombstone && r.role != roleQuarantined {
+			addMembers(r.getConfiguration().GetNewVoters())
+		}
+		if r.role == rolePrimary {
+			addMembers(r.primary.learners)
+		}
+	}
+	delete(peers, h.config.Node)
 }
 
 // IteratePrimaries yields the serving primaries in random order.

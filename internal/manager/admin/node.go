@@ -137,10 +137,9 @@ func (nh *NodeHandler) explainDrainBlocker(p *view.Partition, n *view.Node) stri
 		isStaying := func(m state.Member) bool {
 			other := nh.nodes.GetNode(m.Node)
 			isLater := n.Record.DrainRank != 0 && other.Record.DrainRank > n.Record.DrainRank
-			return other != n && nh.nodes.IsKnownComplete(p, m) && !other.IsStopping &&
-				(!other.Condition.IsDraining || isLater)
+			return other != n && !other.IsStopping && (!other.Condition.IsDraining || isLater)
 		}
-		if !n.Condition.IsReachable || p.HasQuorum(isStaying) {
+		if !n.Condition.IsReachable || nh.nodes.KeepsQuorum(p, isStaying) {
 			return ""
 		}
 		return fmt.Sprintf("partition %s needs %s for its quorum: %s", p.GetName(), n.GetName(),
@@ -183,7 +182,7 @@ func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNod
 		isNeeded := slices.ContainsFunc(p.ListMembers(),
 			func(m state.Member) bool { return m.Node == n.ID && m != p.Learner && nh.nodes.MayReturn(m) })
 		if !request.Force && isNeeded &&
-			!p.HasQuorum(func(m state.Member) bool { return m.Node != n.ID && nh.nodes.CanVote(p, m) }) {
+			!nh.nodes.HasConnectedQuorum(p, func(m state.Member) bool { return m.Node != n.ID && nh.nodes.CanVote(p, m) }) {
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"partition %s has no quorum without node %q (%s); a removed node can never return its data",
 				p.GetName(), n.GetName(), nh.nodes.DescribeVoters(p))

@@ -178,11 +178,15 @@ func (ph *PartitionHandler) ExplainHealth(p *view.Partition) (problem, remedy st
 	case !p.Health.IsUnderReplicated:
 		return "", ""
 	}
-	problem = fmt.Sprintf("%d of %d replicas are live: %s.", ph.nodes.CountComplete(p), p.Table.Info.ReplicaCount,
+	problem = fmt.Sprintf("%d of %d replicas are live: %s.", ph.nodes.CountWorking(p), p.Table.Info.ReplicaCount,
 		ph.nodes.DescribeVoters(p))
 	switch replaced, needsCopy := ph.repairer.FindDeficit(p); {
 	case p.HasLearner():
 		return problem, fmt.Sprintf("A copy to %s is in progress.", ph.nodes.GetNode(p.Learner.Node).GetName())
+	case !needsCopy && slices.ContainsFunc(p.Voters, func(m state.Member) bool { return ph.nodes.IsDisconnected(p, m) }):
+		return problem, fmt.Sprintf("Repair the network between the nodes. The replica is replaced after %s.", ph.term.Options.ReplaceDelay)
+	case !needsCopy && slices.ContainsFunc(p.Voters, func(m state.Member) bool { return ph.nodes.IsReachable(m) && ph.nodes.GetNode(m.Node).IsFull }):
+		return problem, "Free space on the full nodes, or add nodes."
 	case !needsCopy && state.CountMembers(p.Voters, ph.nodes.IsReachable) == len(p.Voters):
 		return problem, "A voter fell behind the retained log and is copying the data again."
 	case !needsCopy:

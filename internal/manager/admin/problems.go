@@ -145,7 +145,32 @@ func lacksEarlierStore(n *view.Node) bool {
 		})
 }
 
+// addNetworkProblems names the nodes that are cut off, and the cut links between the others.
+func (re *Reporter) addNetworkProblems(problems *problem.List) {
+	var cutOffNames, links []string
+	for _, n := range re.nodes.All {
+		if n.Connectivity.IsCutOff {
+			if cutOffNames = append(cutOffNames, n.GetName()); len(cutOffNames) <= maxNamedNodeCount {
+				problems.Addf(problem.Network, "Node %s reaches the manager, but %s.", n.GetName(), re.nodes.ExplainCutOff(n))
+			}
+			continue
+		}
+		for _, link := range n.Connectivity.CutLinks {
+			if peer := re.nodes.GetNode(link.Peer); !peer.Connectivity.IsCutOff && n.GetName() < peer.GetName() {
+				links = append(links, n.GetName()+" and "+peer.GetName())
+			}
+		}
+	}
+	if len(cutOffNames) > maxNamedNodeCount {
+		problems.Addf(problem.Network, "Further nodes that are cut off: %s.", formatSample(cutOffNames[maxNamedNodeCount:]))
+	}
+	if len(links) > 0 {
+		problems.Addf(problem.Network, "Pairs of nodes that exchange no messages: %s.", formatSample(links))
+	}
+}
+
 func (re *Reporter) addNodeProblems(problems *problem.List) {
+	re.addNetworkProblems(problems)
 	addMatchingNodes := func(kind problem.Kind, description string, matches func(*view.Node) bool) {
 		var names []string
 		for _, n := range re.nodes.All {

@@ -71,7 +71,7 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 			continue
 		}
 		status.NodeCount++
-		if n.Condition.IsReachable && !n.Inventory.IsReceived {
+		if n.Condition.IsReachable && (!n.Inventory.IsReceived || !n.HasLinkReport) {
 			status.NodesUninspected++
 		}
 		if !n.Condition.IsReachable {

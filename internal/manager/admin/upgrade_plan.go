@@ -112,7 +112,7 @@ func (nh *NodeHandler) findRestartBlocker(n *view.Node, batch map[id.Node]bool) 
 			if !slices.ContainsFunc(nh.nodes.All, func(other *view.Node) bool { return other != n && other.Eligible }) {
 				return p
 			}
-		} else if !p.HasQuorum(func(m state.Member) bool { return m.Node != n.ID && nh.nodes.IsKnownComplete(p, m) && !batch[m.Node] }) {
+		} else if !nh.nodes.KeepsQuorum(p, func(m state.Member) bool { return m.Node != n.ID && !batch[m.Node] }) {
 			return p
 		}
 	}

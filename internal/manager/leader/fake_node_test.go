@@ -27,7 +27,9 @@ type fakeNode struct {
 	// A muted node neither gets commands nor sends heartbeats, and the detector does not notice.
 	isMuted bool
 	// A cut-off node exchanges nothing with other nodes.
-	isCutOff          bool
+	isCutOff bool
+	// cutPeers are the nodes with which it exchanges nothing.
+	cutPeers          []*fakeNode
 	storeList         *wire.StoreList
 	dropsStoreLists   bool
 	hasDamagedList    bool
@@ -148,7 +150,8 @@ func (c *fakeCluster) runNodes() {
 func (c *fakeCluster) deliverMessage(sender *fakeNode, message memhost.Message) {
 	receiver := c.nodesByID[message.To]
 	isHeld := c.holdsCopies && message.Content.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST
-	if receiver.isRunning() && !sender.isCutOff && !receiver.isCutOff && !isHeld {
+	isCut := slices.Contains(sender.cutPeers, receiver) || slices.Contains(receiver.cutPeers, sender)
+	if receiver.isRunning() && !sender.isCutOff && !receiver.isCutOff && !isCut && !isHeld {
 		receiver.getHost().HandleMessage(sender.getIdentity(), message.Content)
 	}
 }

@@ -38,6 +38,7 @@ func (rg *Registry) RefreshNodes(attemptCount int) {
 	elapsed := min(rg.term.Now-rg.weightTime, 2*view.TickInterval)
 	rg.weightTime = rg.term.Now
 	rg.collectPeerSignals()
+	rg.updateConnectivity()
 	for _, n := range rg.nodes.All {
 		if rg.hasSignals(n) && attemptCount < minBurstAttemptCount {
 			rg.updateWeight(n, elapsed)

@@ -63,7 +63,7 @@ func (mt *Maintainer) MaintainPartition(p *view.Partition) {
 		return
 	}
 	_, needsCopy := mt.repairer.FindDeficit(p)
-	mt.repairQueue.setPriority(p, needsCopy && !p.HasLearner(), mt.nodes.CountComplete(p))
+	mt.repairQueue.setPriority(p, needsCopy && !p.HasLearner(), mt.nodes.CountWorking(p))
 	isLeaving := mt.mustMovePrimary(p)
 	isHandoverDue := isLeaving && !mt.postponeHandover(p)
 	isResizing := p.HasLearner() || len(p.Voters) > int(p.Table.Info.ReplicaCount)
@@ -158,10 +158,11 @@ func (mt *Maintainer) pollPrimary(p *view.Partition, interval time.Duration) {
 	}
 }
 
-// mustMovePrimary reports whether the primary's node is leaving, or refuses or delays writes that a quorum of
-// others would take.
+// mustMovePrimary reports whether the primary's node is leaving or disconnected, or refuses or delays writes that a quorum
+// of others would take.
 func (mt *Maintainer) mustMovePrimary(p *view.Partition) bool {
 	c := &mt.nodes.GetNode(p.Primary).Condition
+	isDisconnected := c.IsCutOff || mt.nodes.IsDisconnected(p, p.GetPrimaryMember())
 	isWritable := func(m state.Member) bool { return mt.nodes.IsReachable(m) && !mt.nodes.GetNode(m.Node).IsFull }
 	isFast := func(m state.Member) bool { return isWritable(m) && !mt.nodes.GetNode(m.Node).Condition.IsSlow }
 	// Without a fast quorum, a move still takes the clients' requests off a slow node, as long as it overloads no other.
@@ -171,7 +172,7 @@ func (mt *Maintainer) mustMovePrimary(p *view.Partition) bool {
 	}
 	// A move that needs the slow node itself pauses the partition for several of its delays, and its calls still wait for it.
 	isOther := func(m state.Member) bool { return isWritable(m) && m.Node != p.Primary }
-	return (c.IsLeaving || c.IsFull && p.HasQuorum(isWritable) ||
+	return (c.IsLeaving || isDisconnected || c.IsFull && p.HasQuorum(isWritable) ||
 		c.IsSlow && (p.HasQuorum(isFast) || p.HasQuorum(isOther) && slices.ContainsFunc(p.Voters, hasRoom))) &&
 		mt.nodes.CanMovePrimary(p, p.Primary)
 }
@@ -269,7 +270,7 @@ func (mt *Maintainer) chooseSuccessor(
 	for _, m := range voters {
 		n := mt.nodes.GetNode(m.Node)
 		if m.Node == p.Primary || !isCaughtUp(m) || !n.CanLead() ||
-			n.IsFull && !mt.nodes.GetNode(p.Primary).Condition.IsLeaving {
+			(n.IsFull || mt.nodes.IsDisconnected(p, m)) && !mt.nodes.GetNode(p.Primary).Condition.IsLeaving {
 			continue
 		}
 		if best == nil || cmp.Or(view.OrderTrueFirst(!n.IsFull, !best.IsFull),
@@ -312,6 +313,7 @@ func (mt *Maintainer) planVoters(p *view.Partition, isCaughtUp func(state.Member
 				view.OrderTrueFirst(needsCaughtUp && !isCaughtUp(a), needsCaughtUp && !isCaughtUp(b)),
 				view.OrderTrueFirst(mt.nodes.IsAbandoned(a), mt.nodes.IsAbandoned(b)),
 				view.OrderTrueFirst(nodeA.Condition.EvacuatesReplica(p), nodeB.Condition.EvacuatesReplica(p)),
+				view.OrderTrueFirst(mt.nodes.IsDisconnectionExpired(p, a), mt.nodes.IsDisconnectionExpired(p, b)),
 				view.OrderTrueFirst(a.Replica == p.Replaced, b.Replica == p.Replaced),
 				view.OrderTrueFirst(!isCaughtUp(a), !isCaughtUp(b)),
 				placement.MeasureCrowding(nodes, &nodeB.Node, nil)-placement.MeasureCrowding(nodes, &nodeA.Node, nil),

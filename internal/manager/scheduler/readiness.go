@@ -104,11 +104,12 @@ func (ht *HandoverTracker) findStopBlocker(n *view.Node) *view.Partition {
 		isConnected := func(m state.Member) bool {
 			return ht.nodes.IsReachable(m) && (!n.AwaitsDownVoters || !isUnresponsive(p, m))
 		}
-		keepsQuorum := p.HasQuorum(func(m state.Member) bool {
+		isConfirmed := func(m state.Member) bool {
 			return isStaying(m) && isConnected(m) && (!n.AwaitsDownVoters || n.MayExit || !isVoterIdle(p, m))
-		})
+		}
 		losesQuorum := p.HasQuorum(ht.nodes.IsReachable) && !p.HasQuorum(isStaying) ||
-			p.HasQuorum(isConnected) && !keepsQuorum
+			p.HasQuorum(isConnected) && !p.HasQuorum(isConfirmed) ||
+			n.AwaitsDownVoters && ht.nodes.HasWorkingQuorum(p, isConnected) && !ht.nodes.HasWorkingQuorum(p, isConfirmed)
 		if losesQuorum && p.HasQuorum(isExpected) && ht.hasServingVoter(p) {
 			return p
 		}
@@ -144,6 +145,7 @@ func (ht *HandoverTracker) requestFollowerStatuses(n *view.Node) {
 
 // DescribeProgress adds to response what a starting or stopping node waits for.
 func (ht *HandoverTracker) DescribeProgress(n *view.Node, heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
+	response.CutOffReason = ht.nodes.ExplainCutOff(n)
 	if heartbeat.AwaitsReadiness {
 		response.UnreadyReason = ht.explainUnreadiness(n)
 	}

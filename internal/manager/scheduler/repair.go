@@ -61,6 +61,9 @@ func (rp *Repairer) FindDeficit(p *view.Partition) (replaced state.Member, needs
 		}
 		nodes = append(nodes, &n.Node)
 	}
+	if index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return rp.nodes.IsDisconnectionExpired(p, m) }); index >= 0 {
+		return p.Voters[index], true
+	}
 	if index := rp.topology.FindCrowded(nodes); index >= 0 {
 		return p.Voters[index], true
 	}
@@ -93,6 +96,11 @@ func (rp *Repairer) ChooseRepairTarget(p *view.Partition, replaced state.Member,
 		excluded = rp.nodes.ListLoads(excluded, p.Task.ObsoleteReplicas)
 	}
 	excluded = rp.nodes.ListQuarantineNodes(excluded, p)
+	// A replica on a node with cut links is better than none, but no better than the one that it would replace.
+	if others := rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), kept); len(others) > len(excluded) &&
+		(!rp.isLeaving(p, replaced) || placement.ChooseTarget(rp.nodes.Loads, kept, others, math.MaxInt) != nil) {
+		excluded = others
+	}
 	if p.Task != nil && p.Task.SilentLearner != 0 {
 		// The node of a silent learner gets another attempt only if no other node can ever take the replica.
 		others := append(slices.Clip(excluded), &rp.nodes.GetNode(p.Task.SilentLearner).Node)
@@ -115,13 +123,16 @@ func (rp *Repairer) startRepair(p *view.Partition, copyLimit int) bool {
 	}
 	if index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return m.Node == target.ID }); index >= 0 {
 		replaced = p.Voters[index]
-	} else if replaced.Replica != 0 && !rp.nodes.IsAbandoned(replaced) &&
-		!rp.nodes.GetNode(replaced.Node).Condition.EvacuatesReplica(p) &&
-		!rp.improvesSpread(p, replaced, target) {
+	} else if !rp.isLeaving(p, replaced) && !rp.nodes.IsDisconnectionExpired(p, replaced) && !rp.improvesSpread(p, replaced, target) {
 		return false // The move is for spread, and the better zone or rack has no eligible node now.
 	}
 	rp.addLearner(p, target.ID, replaced.Replica, false)
 	return true
+}
+
+// isLeaving reports whether p loses the replica replaced even without a copy, or replaced is the zero value.
+func (rp *Repairer) isLeaving(p *view.Partition, replaced state.Member) bool {
+	return replaced.Replica == 0 || rp.nodes.IsAbandoned(replaced) || rp.nodes.GetNode(replaced.Node).Condition.EvacuatesReplica(p)
 }
 
 func (rp *Repairer) improvesSpread(p *view.Partition, replaced state.Member, target *placement.Node) bool {
@@ -160,9 +171,10 @@ func (rp *Repairer) isLearnerUseful(p *view.Partition) bool {
 	if p.IsBalancing {
 		return len(p.Voters) == int(p.Table.Info.ReplicaCount)
 	}
-	// A new leader may not know that the replaced voter had expired: before cluster version 6, or if its node is not registered.
+	// A new leader may not know that the replaced voter had expired: before cluster version 6, if its node is not
+	// registered, or until the heartbeats have reported its links.
 	return needsCopy || len(p.Voters) == int(p.Table.Info.ReplicaCount) &&
-		slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m.Replica == p.Replaced && !rp.nodes.IsReachable(m) })
+		slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m.Replica == p.Replaced && !rp.nodes.IsKnownWorking(p, m) })
 }
 
 // isLearnerSilent reports whether the primary has not reached the learner for Options.ReplaceDelay.

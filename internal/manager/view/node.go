@@ -54,6 +54,10 @@ type Node struct {
 	SplitCandidates                          []*wire.SplitCandidate
 	CostliestPartitions                      []*wire.PartitionCost
 	ReportedFollowerDelays                   []*wire.FollowerDelay
+	ReportedLinkFaults                       []*wire.LinkFault
+	// Connectivity follows from the ReportedLinkFaults of all nodes. HasLinkReport is true once it includes this node's.
+	Connectivity  Connectivity
+	HasLinkReport bool
 	// ObservedDelays is a buffer for what the other nodes report about this one.
 	ObservedDelays []time.Duration
 	// Balancing returns the node's primaries from PrimaryReturnTime on. PrimaryReturnDeadline bounds AwaitsPrimaries.
@@ -100,6 +104,8 @@ type Condition struct {
 	// An expired node has been unreachable for Options.ReplaceDelay.
 	IsExpired bool
 	IsFull    bool
+	// IsCutOff is that of the node's Connectivity. Such a node hands over its primaries, and gets no replica.
+	IsCutOff bool
 	// A slow node has the weight 0, and hands over its primaries. It keeps its replicas and their votes.
 	IsSlow        bool
 	primaryWeight float64
@@ -114,7 +120,9 @@ func (c *Condition) EvacuatesReplica(p *Partition) bool {
 }
 
 // acceptsReplicas reports whether the node gets new replicas once its store is listed.
-func (c *Condition) acceptsReplicas() bool { return c.IsReachable && !c.IsLeaving && !c.IsFull }
+func (c *Condition) acceptsReplicas() bool {
+	return c.IsReachable && !c.IsLeaving && !c.IsFull && !c.IsCutOff
+}
 
 // FlapBackoff is a penalty that doubles when its cause recurs.
 type FlapBackoff struct {
@@ -137,18 +145,20 @@ func (n *Node) HoldsStore(store id.Store) bool {
 	return n.Record.StoreId == uint64(store) && !n.Record.Removed
 }
 
-func (n *Node) CanLead() bool { return n.Condition.IsReachable && !n.Condition.IsLeaving }
+func (n *Node) CanLead() bool {
+	return n.Condition.IsReachable && !n.Condition.IsLeaving && !n.Condition.IsCutOff
+}
 
-// IsInFlapBackoff reports whether the node is slow, or has recently returned from a failure or failed as a primary.
-// Balancing leaves it out.
+// IsInFlapBackoff reports whether the node is slow or impaired, or has recently returned from a failure or failed as a
+// primary. Balancing leaves it out.
 func (n *Node) IsInFlapBackoff(now time.Duration) bool {
-	return n.PrimaryWeight.IsZero() || now < max(n.Flaps.end, n.stalls.end)
+	return n.PrimaryWeight.IsZero() || n.Connectivity.IsImpaired || now < max(n.Flaps.end, n.stalls.end)
 }
 
 // IsUnreliable is IsInFlapBackoff, except after a single crash. Such a node gets a primary only if no other can take
 // it.
 func (n *Node) IsUnreliable(now time.Duration) bool {
-	return n.PrimaryWeight.IsZero() || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
+	return n.PrimaryWeight.IsZero() || n.Connectivity.IsImpaired || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
 }
 
 // AwaitsPrimaries reports whether balancing is about to return the node's primaries after an absence or a penalty. A

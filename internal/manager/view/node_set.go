@@ -84,7 +84,7 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 	n.Zone, n.Rack = n.Record.Zone, n.Record.Rack
 	next := Condition{
 		Store: id.Store(n.Record.StoreId), Incarnation: n.Record.Incarnation, IsRemoved: n.Record.Removed,
-		IsFull: n.IsFull, IsSlow: n.PrimaryWeight.IsZero(), primaryWeight: n.PrimaryWeight.GetValue(), zone: n.Zone,
+		IsFull: n.IsFull, IsCutOff: n.Connectivity.IsCutOff, IsSlow: n.PrimaryWeight.IsZero(), primaryWeight: n.PrimaryWeight.GetValue(), zone: n.Zone,
 		IsReachable: n.IsRegistered() && !n.Record.Down && n.IsActive && !n.IsStalled && !n.HasStopped() &&
 			(n.HasHeartbeat || n.Record.UnreachableDuration == 0),
 		IsLeaving:    n.IsStopping || n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
@@ -124,6 +124,21 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 			next.IsLeaving,
 			"expired", next.IsExpired, "slow", next.IsSlow, "partition_count", len(n.Partitions))
 	}
+	for _, p := range n.Partitions {
+		ns.work.MarkDirty(p)
+	}
+}
+
+// SetConnectivity marks the partitions of n if next differs from its Connectivity. RefreshNode must follow.
+func (ns *NodeSet) SetConnectivity(n *Node, next Connectivity) {
+	previous := n.Connectivity
+	if next.connectivityVerdict == previous.connectivityVerdict && slices.Equal(next.CutLinks, previous.CutLinks) {
+		return
+	}
+	n.Connectivity = next
+	ns.work.IsRepairDue = true
+	ns.term.Options.Logger.Info("node connectivity changed", "node", n.GetName(), "cut_link_count", len(next.CutLinks),
+		"refuses_connections", next.RefusesConnections, "cut_off", next.IsCutOff)
 	for _, p := range n.Partitions {
 		ns.work.MarkDirty(p)
 	}
@@ -261,6 +276,13 @@ func (ns *NodeSet) DescribeMember(p *Partition, m state.Member) string {
 		return "missing"
 	case p.isCopying(m):
 		return "copying"
+	case n.Connectivity.RefusesConnections:
+		return "refusing connections"
+	case ns.IsDisconnected(p, m):
+		return "cut from " + strings.Join(ns.ListNames(slices.DeleteFunc(slices.Clone(p.Voters),
+			func(other state.Member) bool { return !n.IsCutFrom(other.Node) })), " and ")
+	case n.IsFull:
+		return "full"
 	case n.Condition.IsLeaving:
 		return "draining"
 	default:

@@ -203,7 +203,7 @@ func (p *Partition) setCountedPrimary(n *Node) {
 
 // UpdateHealth recomputes the partition's share of the status and of the primary counts.
 func (ts *TableSet) UpdateHealth(p *Partition) {
-	liveCount := ts.nodes.CountComplete(p)
+	liveCount := ts.nodes.CountWorking(p)
 	replicaCount := int(p.Table.Info.ReplicaCount)
 	next := Health{IsUnderReplicated: liveCount < replicaCount, isResizing: len(p.Voters) != replicaCount}
 	next.isUpdating = p.mayLackSettings()

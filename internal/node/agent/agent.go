@@ -90,6 +90,8 @@ type Host interface {
 	// SetNodeAddress precedes the first message to a node that has not connected itself.
 	SetNodeAddress(node id.Node, address string)
 	GetLinkState(node id.Node) liveness.LinkState
+	// StartDial opens and closes a connection to the address of node, and then calls Agent.HandleDialResult.
+	StartDial(node id.Node, address string)
 	GetHealth() Health
 	GetDiagnostics() Diagnostics
 	GetWallTime() id.Time
@@ -137,6 +139,7 @@ type Agent struct {
 	clock     *clustertime.Follower
 	readiness readiness
 	watcher   *liveness.Watcher
+	links     *liveness.LinkMonitor
 	routing   routingFollower
 	admin     adminForwarder
 	lookups   tableLookups
@@ -170,6 +173,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 	a.lookups.admin = &a.admin
 	host.SetClusterClock(a.clock.GetClock())
 	a.watcher = liveness.NewWatcher(now, liveness.Candidate{ID: a.node, Zone: identity.Zone, Rack: identity.Rack}, watcherOutput{a})
+	a.links = liveness.NewLinkMonitor(now, a.watcher, linkOutput{watcherOutput{a}})
 	a.routing = routingFollower{
 		controlChannel: &a.controlChannel, watcher: a.watcher, onChange: a.advancePeerCheck, table: routing.New(),
 	}
@@ -193,6 +197,7 @@ func (a *Agent) GetDeadline() time.Duration {
 func (a *Agent) Tick(now time.Duration) {
 	a.now = now
 	a.watcher.Tick(now)
+	a.links.Tick(now, a.HasLeader())
 	a.maybeSendHeartbeat()
 	a.flushStallResponses()
 	a.routing.retryRouting()
@@ -222,6 +227,8 @@ func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
 	case message.PeerHeartbeat != nil:
 		a.watcher.HandlePeerHeartbeat(a.now, from, message.PeerHeartbeat)
 		a.takePeerTime(from, message.PeerHeartbeat.ClusterTime)
+	case message.Probe:
+		a.sendToNode(from, &wire.ControlMessage{ProbeResponse: true})
 	case message.RoutingRequest != nil:
 		a.routing.subscribers.Add(from, message.RoutingRequest)
 		a.routing.serveSubscribers()

@@ -58,6 +58,7 @@ func (h *testHost) GetLinkState(id.Node) liveness.LinkState {
 	return liveness.LinkState{Silence: liveness.UnknownSilence}
 }
 
+func (h *testHost) StartDial(id.Node, string)                 {}
 func (h *testHost) SetNodeAddress(id.Node, string)            {}
 func (h *testHost) GetDiagnostics() Diagnostics               { return Diagnostics{} }
 func (h *testHost) GetHealth() Health                         { return Health{} }

@@ -177,7 +177,7 @@ func (a *Agent) sendHeartbeat() {
 	if !a.IsActive() {
 		heartbeat.MarkedIncarnations, heartbeat.Suspected = a.admission.markedIncarnations, a.identity.IsSuspected
 	}
-	heartbeat.PeerMarks = a.listPeerMarks()
+	heartbeat.PeerMarks, heartbeat.LinkFaults = a.listPeerMarks(), a.links.ListFaults(a.now)
 	heartbeat.CleanStop = a.cleanStop.message
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations

@@ -12,6 +12,8 @@ type readiness struct {
 	// isRestored stays true: a serving node must not leave its load balancer because the manager is down or rebuilding.
 	isRestored bool
 	reason     string
+	// cutOffReason is that of the latest response. It holds only while the node has a leader.
+	cutOffReason string
 	// stopBlocker is the last reason that was logged for not exiting.
 	stopBlocker string
 }
@@ -22,6 +24,8 @@ func (a *Agent) CheckReady() error {
 	switch {
 	case !a.IsActive():
 		return errors.New(cmp.Or(a.readiness.reason, "the manager has not admitted the node"))
+	case a.readiness.cutOffReason != "" && a.HasLeader():
+		return errors.New(a.readiness.cutOffReason)
 	case !a.readiness.isRestored:
 		return errors.New(cmp.Or(a.readiness.reason, "the manager has not confirmed the node's replicas yet"))
 	default:
@@ -31,6 +35,9 @@ func (a *Agent) CheckReady() error {
 
 func (a *Agent) updateReadiness(response *wire.HeartbeatResponse) {
 	state := &a.readiness
+	if response.Admission == wire.Admission_ADMISSION_ADMITTED && !response.HandoverComplete {
+		state.cutOffReason = response.CutOffReason
+	}
 	switch {
 	case state.isRestored:
 	case response.Admission == wire.Admission_ADMISSION_ADMITTED && a.IsActive():

@@ -3,6 +3,7 @@ package nodecore
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
@@ -26,6 +27,12 @@ func (h agentHost) SetNodeAddress(node id.Node, address string) {
 }
 
 func (h agentHost) GetLinkState(node id.Node) liveness.LinkState { return h.driver.GetLinkState(node) }
+
+func (h agentHost) StartDial(node id.Node, address string) {
+	h.driver.StartDial(node, address, func(hasFailed bool) {
+		h.RunOnAgent(func(a *agent.Agent, now time.Duration) { a.HandleDialResult(now, node, hasFailed) })
+	})
+}
 
 func (h agentHost) GetDiagnostics() agent.Diagnostics {
 	problems := h.driver.ListProblems()

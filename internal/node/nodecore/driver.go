@@ -71,6 +71,8 @@ type Driver interface {
 	SendToManager(address string, message *wire.ControlMessage)
 	SetNodeAddress(node id.Node, address string)
 	GetLinkState(node id.Node) liveness.LinkState
+	// StartDial opens and closes a connection to the address of node. It calls done later, without the agent's lock.
+	StartDial(node id.Node, address string, done func(hasFailed bool))
 	// SetRefusedKeys takes wire.StoreList.RefusedKeyHashes. It is goroutine-safe.
 	SetRefusedKeys(keyHashes []uint64)
 	// ListProblems, DescribeCertificate, GetTraffic and GetLoad return the driver's part of agent.Diagnostics.

@@ -3,7 +3,9 @@ package nodecore
 import (
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
+	"github.com/dilworth-freight/keelson/internal/node/agent"
 )
 
 const (
@@ -45,9 +47,14 @@ func (n *Node) updateStoreBytes() {
 
 func (n *Node) probeQuorums() error {
 	n.driver.ScheduleTask(QueueCleanup, quorumProbeInterval, n.probeQuorums)
+	peers := map[id.Node]bool{}
 	for _, s := range n.shards {
-		s.runAction(s.ProbeQuorums)
+		s.runAction(func() {
+			s.ProbeQuorums()
+			s.CollectPeers(peers)
+		})
 	}
+	n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.SetPeers(peers) })
 	return nil
 }
 

@@ -82,5 +82,9 @@ func (d coreDriver) GetLinkState(node id.Node) liveness.LinkState {
 	return state
 }
 
+func (d coreDriver) StartDial(_ id.Node, address string, done func(hasFailed bool)) {
+	d.mesh.StartDialCheck(address, done)
+}
+
 // HandleActivation does nothing, because the server asks the core whether it is active.
 func (d coreDriver) HandleActivation() {}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -39,6 +40,21 @@ func VerifyAddress(ctx context.Context, listener net.Listener, address string, l
 	})
 	err := repeatToken(waiting, address, token, logger)
 	return errors.Join(err, stopAccepting(), ctx.Err())
+}
+
+// StartDialCheck opens and closes a TCP connection to address, and then calls done unless the Mesh is closed. The remote's
+// kernel completes the connection, so a busy process passes. A lack of local resources is no failure.
+func (m *Mesh) StartDialCheck(address string, done func(hasFailed bool)) {
+	m.startDialler(func() {
+		connection, err := connectTCP(m.lifetime, address, nil)
+		if err == nil {
+			_ = connection.Close()
+		}
+		isLocal := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
+		if m.lifetime.Err() == nil {
+			done(err != nil && !isLocal)
+		}
+	})
 }
 
 // CloseNewConnections closes each connection of listener until stopClosing is called. In the backlog of a server that is

@@ -43,6 +43,11 @@ func (d nodeDriver) GetLinkState(node id.Node) liveness.LinkState {
 	return liveness.LinkState{Silence: liveness.UnknownSilence}
 }
 
+// StartDial fails only for a machine that refuses connections. Other faults also stop the messages that it follows.
+func (d nodeDriver) StartDial(node id.Node, _ string, done func(hasFailed bool)) {
+	d.process.runAfter(time.Millisecond, func() { done(false) })
+}
+
 // SetNodeAddress does nothing, because the simulated network routes by ID.
 func (d nodeDriver) SetNodeAddress(id.Node, string) {}
 

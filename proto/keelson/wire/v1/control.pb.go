@@ -54,7 +54,7 @@ type ControlMessage struct {
 	Probe             bool               `protobuf:"varint,12,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Accompanies a heartbeat_response. Sent alone by a new leader, and when a rack's relay changes.
 	Assignment *Assignment `protobuf:"bytes,13,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// Node to node.
+	// Node to node. From cluster version 6 on, a node also answers another's probe with a probe_response.
 	PeerHeartbeat *PeerHeartbeat `protobuf:"bytes,14,opt,name=peer_heartbeat,json=peerHeartbeat,proto3" json:"peer_heartbeat,omitempty"`
 	// A restarted node or member to a node.
 	HighWaterMarkRequest  *HighWaterMarkRequest  `protobuf:"bytes,15,opt,name=high_water_mark_request,json=highWaterMarkRequest,proto3" json:"high_water_mark_request,omitempty"`

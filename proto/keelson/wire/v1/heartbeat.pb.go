@@ -165,8 +165,10 @@ type Heartbeat struct {
 	AwaitsCompleteAdmission bool `protobuf:"varint,77,opt,name=awaits_complete_admission,json=awaitsCompleteAdmission,proto3" json:"awaits_complete_admission,omitempty"`
 	// Some of the node's primaries that exceed a threshold of their table for automatic splits.
 	SplitCandidates []*SplitCandidate `protobuf:"bytes,180,rep,name=split_candidates,json=splitCandidates,proto3" json:"split_candidates,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// At most one for each node that shares or shared a partition with the sender, and one for each node that it watches.
+	LinkFaults    []*LinkFault `protobuf:"bytes,190,rep,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -535,6 +537,76 @@ func (x *Heartbeat) GetSplitCandidates() []*SplitCandidate {
 	return nil
 }
 
+func (x *Heartbeat) GetLinkFaults() []*LinkFault {
+	if x != nil {
+		return x.LinkFaults
+	}
+	return nil
+}
+
+// LinkFault says that the sender receives nothing from a node that the manager lists as alive.
+type LinkFault struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The nanoseconds for which the fault has lasted while that node was alive.
+	Duration int64 `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	// The sender does receive from the node, but cannot open a connection to its address.
+	IsDialFailure bool `protobuf:"varint,3,opt,name=is_dial_failure,json=isDialFailure,proto3" json:"is_dial_failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkFault) Reset() {
+	*x = LinkFault{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkFault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkFault) ProtoMessage() {}
+
+func (x *LinkFault) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkFault.ProtoReflect.Descriptor instead.
+func (*LinkFault) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkFault) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *LinkFault) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
+func (x *LinkFault) GetIsDialFailure() bool {
+	if x != nil {
+		return x.IsDialFailure
+	}
+	return false
+}
+
 type SplitCandidate struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -552,7 +624,7 @@ type SplitCandidate struct {
 
 func (x *SplitCandidate) Reset() {
 	*x = SplitCandidate{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +636,7 @@ func (x *SplitCandidate) String() string {
 func (*SplitCandidate) ProtoMessage() {}
 
 func (x *SplitCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +649,7 @@ func (x *SplitCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCandidate.ProtoReflect.Descriptor instead.
 func (*SplitCandidate) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SplitCandidate) GetPartition() uint64 {
@@ -629,7 +701,7 @@ type PeerMark struct {
 
 func (x *PeerMark) Reset() {
 	*x = PeerMark{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +713,7 @@ func (x *PeerMark) String() string {
 func (*PeerMark) ProtoMessage() {}
 
 func (x *PeerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +726,7 @@ func (x *PeerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMark.ProtoReflect.Descriptor instead.
 func (*PeerMark) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerMark) GetNodeId() uint64 {
@@ -704,7 +776,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +788,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +801,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LoadReport) GetBusyShare() float32 {
@@ -778,7 +850,7 @@ type FollowerDelay struct {
 
 func (x *FollowerDelay) Reset() {
 	*x = FollowerDelay{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +862,7 @@ func (x *FollowerDelay) String() string {
 func (*FollowerDelay) ProtoMessage() {}
 
 func (x *FollowerDelay) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +875,7 @@ func (x *FollowerDelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerDelay.ProtoReflect.Descriptor instead.
 func (*FollowerDelay) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FollowerDelay) GetNodeId() uint64 {
@@ -830,7 +902,7 @@ type PartitionCost struct {
 
 func (x *PartitionCost) Reset() {
 	*x = PartitionCost{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +914,7 @@ func (x *PartitionCost) String() string {
 func (*PartitionCost) ProtoMessage() {}
 
 func (x *PartitionCost) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +927,7 @@ func (x *PartitionCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCost.ProtoReflect.Descriptor instead.
 func (*PartitionCost) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionCost) GetPartition() uint64 {
@@ -888,7 +960,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +972,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +985,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TrafficReport) GetRatePerSample() float32 {
@@ -960,7 +1032,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1044,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1057,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint32 {
@@ -1007,7 +1079,7 @@ type SampledRate struct {
 
 func (x *SampledRate) Reset() {
 	*x = SampledRate{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1091,7 @@ func (x *SampledRate) String() string {
 func (*SampledRate) ProtoMessage() {}
 
 func (x *SampledRate) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1104,7 @@ func (x *SampledRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledRate.ProtoReflect.Descriptor instead.
 func (*SampledRate) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SampledRate) GetPartition() uint64 {
@@ -1090,14 +1162,16 @@ type HeartbeatResponse struct {
 	// The answer to Heartbeat.awaits_complete_admission, once the members of all partitions are known.
 	CompleteAdmission *ReplicaAdmission `protobuf:"bytes,74,opt,name=complete_admission,json=completeAdmission,proto3" json:"complete_admission,omitempty"`
 	// The bytes a second at which each node must copy for the running repairs to meet their deadline, or 0.
-	RepairRate    uint64 `protobuf:"varint,75,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
+	RepairRate uint64 `protobuf:"varint,75,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
+	// Why the node is not ready for as long as the network keeps it from serving, or empty.
+	CutOffReason  string `protobuf:"bytes,190,opt,name=cut_off_reason,json=cutOffReason,proto3" json:"cut_off_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1183,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1196,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1258,6 +1332,13 @@ func (x *HeartbeatResponse) GetRepairRate() uint64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetCutOffReason() string {
+	if x != nil {
+		return x.CutOffReason
+	}
+	return ""
+}
+
 // CleanStop proves that a store's high-water mark is final, so that the replicas of its next process are not in doubt.
 type CleanStop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1274,7 +1355,7 @@ type CleanStop struct {
 
 func (x *CleanStop) Reset() {
 	*x = CleanStop{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1367,7 @@ func (x *CleanStop) String() string {
 func (*CleanStop) ProtoMessage() {}
 
 func (x *CleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1380,7 @@ func (x *CleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
 func (*CleanStop) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CleanStop) GetIncarnation() uint64 {
@@ -1350,7 +1431,7 @@ type ReplicaAdmission struct {
 
 func (x *ReplicaAdmission) Reset() {
 	*x = ReplicaAdmission{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1443,7 @@ func (x *ReplicaAdmission) String() string {
 func (*ReplicaAdmission) ProtoMessage() {}
 
 func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1456,7 @@ func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAdmission.ProtoReflect.Descriptor instead.
 func (*ReplicaAdmission) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaAdmission) GetPartitions() []uint64 {
@@ -1454,7 +1535,7 @@ type QuarantinedData struct {
 
 func (x *QuarantinedData) Reset() {
 	*x = QuarantinedData{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1547,7 @@ func (x *QuarantinedData) String() string {
 func (*QuarantinedData) ProtoMessage() {}
 
 func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1560,7 @@ func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedData.ProtoReflect.Descriptor instead.
 func (*QuarantinedData) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QuarantinedData) GetName() string {
@@ -1507,7 +1588,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\x83\x10\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xc1\x10\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1563,7 +1644,13 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumber\x12+\n" +
 	"\x11awaits_activation\x18L \x01(\bR\x10awaitsActivation\x12:\n" +
 	"\x19awaits_complete_admission\x18M \x01(\bR\x17awaitsCompleteAdmission\x12K\n" +
-	"\x10split_candidates\x18\xb4\x01 \x03(\v2\x1f.keelson.wire.v1.SplitCandidateR\x0fsplitCandidatesJ\x06\b\xab\x01\x10\xac\x01\"\x91\x01\n" +
+	"\x10split_candidates\x18\xb4\x01 \x03(\v2\x1f.keelson.wire.v1.SplitCandidateR\x0fsplitCandidates\x12<\n" +
+	"\vlink_faults\x18\xbe\x01 \x03(\v2\x1a.keelson.wire.v1.LinkFaultR\n" +
+	"linkFaultsJ\x06\b\xab\x01\x10\xac\x01\"h\n" +
+	"\tLinkFault\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1a\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\x12&\n" +
+	"\x0fis_dial_failure\x18\x03 \x01(\bR\risDialFailure\"\x91\x01\n" +
 	"\x0eSplitCandidate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1a\n" +
@@ -1604,7 +1691,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\vSampledRate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\x9b\a\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xc2\a\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1628,7 +1715,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x12P\n" +
 	"\x12complete_admission\x18J \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x11completeAdmission\x12\x1f\n" +
 	"\vrepair_rate\x18K \x01(\x04R\n" +
-	"repairRateJ\x04\b\x06\x10\aJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
+	"repairRate\x12%\n" +
+	"\x0ecut_off_reason\x18\xbe\x01 \x01(\tR\fcutOffReasonJ\x04\b\x06\x10\aJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
 	"\tCleanStop\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +
@@ -1672,56 +1760,58 @@ func file_keelson_wire_v1_heartbeat_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_heartbeat_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(Admission)(0),            // 0: keelson.wire.v1.Admission
 	(*Heartbeat)(nil),         // 1: keelson.wire.v1.Heartbeat
-	(*SplitCandidate)(nil),    // 2: keelson.wire.v1.SplitCandidate
-	(*PeerMark)(nil),          // 3: keelson.wire.v1.PeerMark
-	(*LoadReport)(nil),        // 4: keelson.wire.v1.LoadReport
-	(*FollowerDelay)(nil),     // 5: keelson.wire.v1.FollowerDelay
-	(*PartitionCost)(nil),     // 6: keelson.wire.v1.PartitionCost
-	(*TrafficReport)(nil),     // 7: keelson.wire.v1.TrafficReport
-	(*LatencyHistogram)(nil),  // 8: keelson.wire.v1.LatencyHistogram
-	(*SampledRate)(nil),       // 9: keelson.wire.v1.SampledRate
-	(*HeartbeatResponse)(nil), // 10: keelson.wire.v1.HeartbeatResponse
-	(*CleanStop)(nil),         // 11: keelson.wire.v1.CleanStop
-	(*ReplicaAdmission)(nil),  // 12: keelson.wire.v1.ReplicaAdmission
-	(*QuarantinedData)(nil),   // 13: keelson.wire.v1.QuarantinedData
-	(*ClockSample)(nil),       // 14: keelson.wire.v1.ClockSample
-	(*StoreListVersion)(nil),  // 15: keelson.wire.v1.StoreListVersion
-	(*ServerCertificate)(nil), // 16: keelson.wire.v1.ServerCertificate
-	(*ClusterTime)(nil),       // 17: keelson.wire.v1.ClusterTime
-	(*LeaderClock)(nil),       // 18: keelson.wire.v1.LeaderClock
+	(*LinkFault)(nil),         // 2: keelson.wire.v1.LinkFault
+	(*SplitCandidate)(nil),    // 3: keelson.wire.v1.SplitCandidate
+	(*PeerMark)(nil),          // 4: keelson.wire.v1.PeerMark
+	(*LoadReport)(nil),        // 5: keelson.wire.v1.LoadReport
+	(*FollowerDelay)(nil),     // 6: keelson.wire.v1.FollowerDelay
+	(*PartitionCost)(nil),     // 7: keelson.wire.v1.PartitionCost
+	(*TrafficReport)(nil),     // 8: keelson.wire.v1.TrafficReport
+	(*LatencyHistogram)(nil),  // 9: keelson.wire.v1.LatencyHistogram
+	(*SampledRate)(nil),       // 10: keelson.wire.v1.SampledRate
+	(*HeartbeatResponse)(nil), // 11: keelson.wire.v1.HeartbeatResponse
+	(*CleanStop)(nil),         // 12: keelson.wire.v1.CleanStop
+	(*ReplicaAdmission)(nil),  // 13: keelson.wire.v1.ReplicaAdmission
+	(*QuarantinedData)(nil),   // 14: keelson.wire.v1.QuarantinedData
+	(*ClockSample)(nil),       // 15: keelson.wire.v1.ClockSample
+	(*StoreListVersion)(nil),  // 16: keelson.wire.v1.StoreListVersion
+	(*ServerCertificate)(nil), // 17: keelson.wire.v1.ServerCertificate
+	(*ClusterTime)(nil),       // 18: keelson.wire.v1.ClusterTime
+	(*LeaderClock)(nil),       // 19: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
-	7,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
-	14, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
-	11, // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	13, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
-	15, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
-	16, // 5: keelson.wire.v1.Heartbeat.certificate:type_name -> keelson.wire.v1.ServerCertificate
-	4,  // 6: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
-	5,  // 7: keelson.wire.v1.Heartbeat.follower_delays:type_name -> keelson.wire.v1.FollowerDelay
-	3,  // 8: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
-	2,  // 9: keelson.wire.v1.Heartbeat.split_candidates:type_name -> keelson.wire.v1.SplitCandidate
-	6,  // 10: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
-	8,  // 11: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
-	9,  // 12: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
-	9,  // 13: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
-	9,  // 14: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
-	0,  // 15: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	17, // 16: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	18, // 17: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
-	12, // 18: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	3,  // 19: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
-	12, // 20: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	11, // 21: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
+	15, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
+	12, // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	14, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
+	16, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
+	17, // 5: keelson.wire.v1.Heartbeat.certificate:type_name -> keelson.wire.v1.ServerCertificate
+	5,  // 6: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
+	6,  // 7: keelson.wire.v1.Heartbeat.follower_delays:type_name -> keelson.wire.v1.FollowerDelay
+	4,  // 8: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
+	3,  // 9: keelson.wire.v1.Heartbeat.split_candidates:type_name -> keelson.wire.v1.SplitCandidate
+	2,  // 10: keelson.wire.v1.Heartbeat.link_faults:type_name -> keelson.wire.v1.LinkFault
+	7,  // 11: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
+	9,  // 12: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
+	10, // 13: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
+	10, // 14: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
+	10, // 15: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
+	0,  // 16: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	18, // 17: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	19, // 18: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	13, // 19: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	4,  // 20: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
+	13, // 21: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	12, // 22: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -1738,7 +1828,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_heartbeat_proto_rawDesc), len(file_keelson_wire_v1_heartbeat_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

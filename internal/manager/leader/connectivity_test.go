@@ -1,0 +1,161 @@
+package leader
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// cutLinks drops the messages between n and each of peers. Only the peers report that, as if it had lasted for duration.
+func (c *fakeCluster) cutLinks(n *fakeNode, duration time.Duration, peers ...*fakeNode) {
+	n.cutPeers = peers
+	for _, peer := range peers {
+		peer.heartbeat.LinkFaults = []*wire.LinkFault{{NodeId: n.heartbeat.NodeId, Duration: int64(duration)}}
+	}
+	c.runFor(2 * time.Second)
+}
+
+func (c *fakeCluster) requireNetworkProblem(expected string) {
+	c.t.Helper()
+	if status := c.getStatus(); !slices.ContainsFunc(status.Problems, func(p *keelsonv1.Problem) bool {
+		return p.Kind == string(problem.Network) && strings.Contains(p.Message, expected)
+	}) {
+		c.t.Errorf("no network problem contains %q; status is {%v}", expected, status)
+	}
+}
+
+func (c *fakeCluster) listUpgradableNodes() (names []string) {
+	response := &keelsonv1.PlanUpgradeResponse{}
+	c.invokeMethod("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, response)
+	for _, batch := range response.Batches {
+		names = append(names, batch.Nodes...)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func TestCutOffNodeIsReportedAndReplaced(t *testing.T) {
+	c := startCluster(t, 6, 3, 12, view.Options{})
+	cutOff := c.nodes[5]
+	n := c.leader.nodes.GetNode(cutOff.getID())
+	c.cutLinks(cutOff, liveness.LinkTimeout, c.listOthers(cutOff)...)
+	if status := c.getStatus(); int(status.PartitionsUnderReplicated) != len(n.Partitions) || status.CopiesQueued+status.CopiesActive != 0 {
+		t.Errorf("status is {%v}, expected %d under-replicated partitions and no copy", status, len(n.Partitions))
+	}
+	c.requireNetworkProblem("Node node-5 reaches the manager")
+	if cutOff.response.CutOffReason == "" || c.nodes[0].response.CutOffReason != "" {
+		t.Errorf("cut_off_reason is %q for node-5 and %q for node-0", cutOff.response.CutOffReason, c.nodes[0].response.CutOffReason)
+	}
+	for index := range 12 {
+		c.writeEntry(c.getPartition(index).ID)
+	}
+	c.cutLinks(cutOff, time.Hour, c.listOthers(cutOff)...)
+	c.runUntilIdle()
+	if len(n.Partitions) != 0 {
+		t.Errorf("node-5 has %d replicas, expected 0", len(n.Partitions))
+	}
+}
+
+func TestReplacementOfDisconnectedVoterSurvivesLeaderChange(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, view.Options{})
+	voters := c.listVoters(0)
+	c.requireWrite(0)
+	c.holdsCopies = true
+	c.cutLinks(voters[2], time.Hour, voters[0])
+	learner := c.getPartition(0).Learner
+	c.replaceLeader()
+	c.runFor(5 * time.Second)
+	if p := c.getPartition(0); !p.HasLearner() || p.Learner != learner {
+		t.Fatalf("the learner is %v, expected %v", p.Learner, learner)
+	}
+	c.holdsCopies = false
+	c.runUntilIdle()
+	if slices.Contains(c.listVoters(0), voters[2]) {
+		t.Error("the secondary behind the cut link is still a voter")
+	}
+}
+
+func TestCutLinkBetweenSecondariesProtectsPrimary(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	voters := c.listVoters(0)
+	c.cutLinks(voters[1], liveness.LinkTimeout, voters[2])
+	if status := c.getStatus(); status.PartitionsUnderReplicated != 1 {
+		t.Errorf("status is {%v}, expected 1 under-replicated partition", status)
+	}
+	c.requireNetworkProblem("Pairs of nodes")
+	if names := c.listUpgradableNodes(); len(names) != 2 || slices.Contains(names, voters[0].heartbeat.Name) {
+		t.Errorf("the upgrade restarts %v, expected both secondaries", names)
+	}
+	c.drainNode(voters[0], true)
+	c.runFor(5 * time.Second)
+	if response := c.drainNode(voters[0], true); response.Complete || len(response.Blockers) == 0 {
+		t.Errorf("the drain's response is {%v}, expected a blocker", response)
+	}
+}
+
+func TestNewLeaderReleasesNoNodeBeforeLinkReports(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	c.replaceLeader()
+	c.nextHeartbeat = c.now + time.Second
+	c.runFor(500 * time.Millisecond)
+	if names := c.listUpgradableNodes(); len(names) != 0 || c.getStatus().NodesUninspected != 3 {
+		t.Errorf("the upgrade restarts %v before any heartbeat; status is {%v}", names, c.getStatus())
+	}
+}
+
+func TestFullVoterCountsInNoUpgradeOrStop(t *testing.T) {
+	c := startCluster(t, 3, 3, 3, view.Options{})
+	c.nodes[2].heartbeat.DiskFull = true
+	c.runFor(5 * time.Second)
+	if names := c.listUpgradableNodes(); !slices.Equal(names, []string{"node-2"}) || c.getStatus().PartitionsUnderReplicated != 3 {
+		t.Errorf("the upgrade restarts %v, expected only node-2; status is {%v}", names, c.getStatus())
+	}
+	stopping := c.nodes[0]
+	stopping.heartbeat.Stopping, stopping.heartbeat.AwaitsDownVoters = true, true
+	c.runFor(10 * time.Second)
+	if c.leader.nodes.GetNode(stopping.getID()).MayExit || !strings.Contains(stopping.response.StopBlocker, "node-2 is full") {
+		t.Errorf("the response to node-0 is {%v}, expected a stop_blocker that names node-2", stopping.response)
+	}
+	c.nodes[2].heartbeat.DiskFull = false
+	c.runUntil(10*time.Second, "node-0 may exit", func() bool { return c.leader.nodes.GetNode(stopping.getID()).MayExit })
+}
+
+func TestClusterWithoutSpaceCanBeUpgraded(t *testing.T) {
+	c := startCluster(t, 3, 3, 3, view.Options{})
+	for _, n := range c.nodes {
+		n.heartbeat.DiskFull = true
+	}
+	c.runFor(2 * time.Second)
+	if names := c.listUpgradableNodes(); len(names) != 3 {
+		t.Errorf("the upgrade restarts %v, expected all nodes", names)
+	}
+}
+
+func TestNodeThatRefusesConnectionsLosesItsPrimaries(t *testing.T) {
+	c := startCluster(t, 4, 4, 8, view.Options{})
+	n := c.leader.nodes.GetNode(c.nodes[3].getID())
+	faults := []*wire.LinkFault{{NodeId: uint64(n.ID), Duration: int64(5 * time.Second), IsDialFailure: true}}
+	c.nodes[0].heartbeat.LinkFaults = faults
+	c.runFor(10 * time.Second)
+	if status := c.getStatus(); n.PrimaryCount == 0 || len(status.Problems) != 0 {
+		t.Errorf("after one watcher's report, node-3 has %d primaries and the status is {%v}", n.PrimaryCount, status)
+	}
+	c.nodes[1].heartbeat.LinkFaults = faults
+	c.runFor(time.Minute)
+	if n.PrimaryCount != 0 {
+		t.Errorf("node-3 has %d primaries, expected 0", n.PrimaryCount)
+	}
+	c.requireNetworkProblem("cannot open a connection to its address node-3:7410")
+	c.nodes[0].heartbeat.LinkFaults, c.nodes[1].heartbeat.LinkFaults = nil, nil
+	c.runUntilIdle()
+	if n.PrimaryCount == 0 {
+		t.Error("node-3 has no primary after its repair")
+	}
+}

@@ -1,0 +1,86 @@
+package nodes
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+)
+
+// minDialFailureReportCount keeps one watcher that cannot dial from accusing its subjects.
+const minDialFailureReportCount = 2
+
+// linkReports holds what the heartbeats say about one node.
+type linkReports struct {
+	cutLinks []view.CutLink
+	// dialFailureCount is the number of watchers that cannot dial it, and dialFailureDuration the longest of their durations.
+	dialFailureCount    int
+	dialFailureDuration time.Duration
+}
+
+// updateConnectivity derives the Connectivity of all nodes from their latest heartbeats. It takes time for each node and
+// each reported fault, and for the partitions of the nodes whose result has changed.
+func (rg *Registry) updateConnectivity() {
+	reports, reachableCount := rg.collectLinkReports()
+	for _, n := range rg.nodes.All {
+		n.HasLinkReport = n.HasHeartbeat
+		var next view.Connectivity
+		if own := reports[n.ID]; own != nil {
+			next.CutLinks = own.cutLinks
+			next.RefusesConnections = own.dialFailureCount >= min(minDialFailureReportCount, reachableCount-1)
+			next.IsRefusalExpired = next.RefusesConnections && own.dialFailureDuration >= rg.term.Options.ReplaceDelay
+		}
+		betterPeerCount := 0
+		for _, link := range next.CutLinks {
+			peerLinkCount := len(reports[link.Peer].cutLinks)
+			if peerLinkCount < len(next.CutLinks) {
+				betterPeerCount++
+			}
+			next.IsImpaired = next.IsImpaired || peerLinkCount <= len(next.CutLinks)
+		}
+		next.IsCutOff = next.RefusesConnections || 2*betterPeerCount > len(next.CutLinks)
+		next.IsImpaired = next.IsImpaired || next.IsCutOff
+		rg.nodes.SetConnectivity(n, next)
+	}
+}
+
+// collectLinkReports omits the nodes without a fault. A link is cut if either end says so.
+func (rg *Registry) collectLinkReports() (reports map[id.Node]*linkReports, reachableCount int) {
+	reports = map[id.Node]*linkReports{}
+	ensureReports := func(node id.Node) *linkReports {
+		if reports[node] == nil {
+			reports[node] = &linkReports{}
+		}
+		return reports[node]
+	}
+	for _, observer := range rg.nodes.All {
+		if !observer.Condition.IsReachable {
+			continue
+		}
+		reachableCount++
+		for _, fault := range observer.ReportedLinkFaults {
+			subject := rg.nodes.ByID[id.Node(fault.NodeId)]
+			if subject == nil || subject == observer || !subject.Condition.IsReachable {
+				continue
+			}
+			duration, about := time.Duration(fault.Duration), ensureReports(subject.ID)
+			if fault.IsDialFailure {
+				about.dialFailureCount++
+				about.dialFailureDuration = max(about.dialFailureDuration, duration)
+				continue
+			}
+			isExpired, own := duration >= rg.term.Options.ReplaceDelay, ensureReports(observer.ID)
+			about.cutLinks = append(about.cutLinks, view.CutLink{Peer: observer.ID, IsExpired: isExpired})
+			own.cutLinks = append(own.cutLinks, view.CutLink{Peer: subject.ID, IsExpired: isExpired})
+		}
+	}
+	for _, r := range reports {
+		slices.SortFunc(r.cutLinks, func(a, b view.CutLink) int {
+			return cmp.Or(cmp.Compare(a.Peer, b.Peer), view.OrderTrueFirst(a.IsExpired, b.IsExpired))
+		})
+		r.cutLinks = slices.CompactFunc(r.cutLinks, func(a, b view.CutLink) bool { return a.Peer == b.Peer })
+	}
+	return reports, reachableCount
+}
