@@ -125,6 +125,7 @@ type probe struct {
 	repeated       bool
 	// redialed is true if the probe was sent after a disconnect, and therefore needs a new connection.
 	redialed bool
+	pauses   PauseLimiter
 }
 
 // NewDetector returns the Detector of a follower.
@@ -293,7 +294,7 @@ func (d *Detector) Tick(now time.Duration) {
 		case state.probe == nil:
 		case d.IsIsolated(now):
 			state.probe = nil
-		case delay > pauseThreshold:
+		case state.probe.pauses.TryPostpone(now, delay):
 			state.probe.start = now
 		case now < d.getProbeDeadline(now, state):
 		case !state.probe.repeated:
@@ -308,7 +309,7 @@ func (d *Detector) Tick(now time.Duration) {
 
 func (d *Detector) sweepHeartbeats(now, delay time.Duration) {
 	for _, state := range d.nodes {
-		if delay > pauseThreshold {
+		if delay > PauseThreshold {
 			state.contactTime = min(state.contactTime+delay, now)
 		}
 		if now-state.contactTime >= heartbeatTimeout && !d.IsIsolated(now) {

@@ -27,6 +27,7 @@ type rackState struct {
 	probeTime time.Duration
 	// extension is the lowest that the suspects had reported at probeTime.
 	extension time.Duration
+	pauses    PauseLimiter
 }
 
 // SetRacks replaces the leader's assignment of nodes to racks.
@@ -72,7 +73,7 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 	}
 	rack.isProbing = true
 	rack.probeTime = now
-	rack.extension = lowestExtension
+	rack.extension, rack.pauses = lowestExtension, PauseLimiter{}
 	d.probingRacks = append(d.probingRacks, rack)
 	for _, state := range rack.members {
 		d.startProbe(now, state, unconfirmedProbeTimeout)
@@ -92,7 +93,7 @@ func (d *Detector) expireRackProbes(now, delay time.Duration) {
 		case !rack.isProbing:
 		case d.IsIsolated(now):
 			rack.isProbing = false
-		case delay > pauseThreshold:
+		case rack.pauses.TryPostpone(now, delay):
 			rack.probeTime = now
 		case now >= d.getRackDeadline(now, rack):
 			rack.isProbing = false

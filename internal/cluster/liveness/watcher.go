@@ -20,8 +20,6 @@ const (
 	// A suspicion is repeated, because it can be lost, until the manager's heartbeat timeout takes over.
 	suspicionInterval = 250 * time.Millisecond
 	maxSuspicionCount = 12
-	// pauseThreshold is the delay of a Tick above which the process may have unread messages.
-	pauseThreshold = 50 * time.Millisecond
 )
 
 // Candidate is a registered node.
@@ -75,6 +73,7 @@ type subject struct {
 	contactTime    time.Duration
 	deadline       time.Duration
 	suspicionCount int
+	pauses         PauseLimiter
 }
 
 // NewWatcher returns a Watcher for the node self.
@@ -172,7 +171,7 @@ func (w *Watcher) HandlePeerHeartbeat(now time.Duration, from id.Node, peerHeart
 	watched := &w.subjects[index]
 	watched.lag = decodeLag(peerHeartbeat.LagMs)
 	watched.linkDelay.raiseLag(now, decodeLag(peerHeartbeat.LinkDelayMs))
-	watched.contactTime, watched.suspicionCount = now, 0
+	watched.contactTime, watched.suspicionCount, watched.pauses = now, 0, PauseLimiter{}
 	watched.deadline = watched.computeDeadline(now)
 }
 
@@ -231,7 +230,7 @@ func (w *Watcher) Tick(now time.Duration) {
 	}
 	for index := range w.subjects {
 		watched := &w.subjects[index]
-		if delay > pauseThreshold {
+		if watched.pauses.TryPostpone(now, delay) {
 			watched.deadline = max(watched.deadline, now+PeerHeartbeatInterval)
 		} else if now >= watched.deadline {
 			w.checkSubject(now, watched)

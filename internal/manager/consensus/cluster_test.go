@@ -64,6 +64,8 @@ type testProcess struct {
 	// A paused process keeps its messages; an isolated one loses them.
 	paused, isolated, stalled bool
 	removed                   bool
+	// Its messages to cutAddress are lost.
+	cutAddress string
 	// isUnchecked exempts the commands of the present log from the comparison with the other members.
 	isUnchecked          bool
 	discardCount         int
@@ -187,7 +189,7 @@ func (p *testProcess) Release(before id.Position) { p.disk.first = int(before / 
 func (p *testProcess) SendConsensus(address string, message *wire.ConsensusMessage) bool {
 	c := p.cluster
 	sent := testMessage{deliverAt: c.now + stepDuration, from: p.address, to: address, payload: mustGet(message.MarshalVT())}
-	if !p.isolated && c.random.Float64() >= c.lossRate {
+	if !p.isolated && address != p.cutAddress && c.random.Float64() >= c.lossRate {
 		c.inFlight = append(c.inFlight, sent)
 	}
 	if !p.isolated && c.random.Float64() < c.lossRate {

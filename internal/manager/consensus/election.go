@@ -36,8 +36,6 @@ const (
 	successorDuration     = 30 * time.Second
 	// isolatedLeaderTimeout is how long a leader that hears no node stays while another voter hears some.
 	isolatedLeaderTimeout = time.Second
-	// pauseThreshold is the delay of a Tick above which the process may have unread messages.
-	pauseThreshold = 50 * time.Millisecond
 )
 
 // election decides when the member campaigns, and when it transfers its leadership.
@@ -51,6 +49,7 @@ type election struct {
 	campaignAt time.Duration
 	// forgetAt is when a follower forgets its leader.
 	forgetAt time.Duration
+	pauses   liveness.PauseLimiter
 	// lag measures late heartbeats. An election does not cure overload, and makes the new leader repeat work.
 	lag         liveness.LagMeter
 	contactTime time.Duration
@@ -90,7 +89,7 @@ func (m *Member) Tick(now time.Duration) {
 	case status.RaftState == raft.StateLeader:
 	case status.Lead == raft.None:
 		m.election.maybeCampaign()
-	case delay > pauseThreshold:
+	case m.election.pauses.TryPostpone(now, delay):
 		m.election.forgetAt = max(m.election.forgetAt, now+2*tickInterval)
 	case now >= m.election.forgetAt:
 		m.election.forgetLeader(silentCampaignDelay)
@@ -100,6 +99,9 @@ func (m *Member) Tick(now time.Duration) {
 	}
 	m.election.tickAt = now + tickInterval
 	m.tickCount++
+	if m.group != nil && m.hasLeader() {
+		m.monitorPeers()
+	}
 	if status.RaftState == raft.StateLeader {
 		m.raft.Tick()
 		m.sender.continueTransfers()
@@ -156,7 +158,7 @@ func (e *election) handleLeaderContact(message *wire.ConsensusMessage) {
 		if e.lastLeader == status.Lead {
 			e.lag.Observe(e.now, e.now-e.contactTime-tickInterval)
 		}
-		e.contactTime = e.now
+		e.contactTime, e.pauses = e.now, liveness.PauseLimiter{}
 		e.lastLeader = status.Lead
 		e.voteTimeout = 0
 		e.forgetAt = e.now + leaderTimeout + lagMultiplier*e.lag.GetLag(e.now)

@@ -79,26 +79,27 @@ func (m *Member) RemoveMember(address string) error {
 		return nil
 	}
 	voterCount := 0
-	reachableCount := 0
+	working := m.listWorkingVoters(slot)
 	var unusable *wire.ManagerSlot
 	for _, other := range m.membership.Slots {
 		if other != slot && m.peers.awaitsFirstContact(other) {
 			return fmt.Errorf("%w: the new leader waits for member %s", ErrInProgress, other.Address)
 		}
-		if !other.Voter || !m.peers.isReachable(other) {
+		if other != slot && !slices.Contains(working, other) {
 			unusable = other
 		}
 		if other != slot && other.Voter {
 			voterCount++
-			if m.peers.isReachable(other) {
-				reachableCount++
-			}
 		}
 	}
-	if 2*reachableCount <= voterCount {
-		return fmt.Errorf("without member %s, only %d of %d voters are reachable, which is not a quorum", address, reachableCount, voterCount)
+	if 2*len(working) <= voterCount {
+		return fmt.Errorf("without member %s, only %d of %d voters are reachable and working, which is not a quorum", address, len(working), voterCount)
 	}
-	if unusable != nil && slot.Voter && m.peers.isReachable(slot) && 2*(reachableCount-1) <= voterCount {
+	if unusable != nil && slot.Voter && m.peers.isReachable(slot) && m.explainFault(slot) == "" && 2*(len(working)-1) <= voterCount {
+		if unusable.Voter && m.peers.isReachable(unusable) {
+			return fmt.Errorf("member %s %s, so without member %s the next failure would stop the manager; repair or remove %[1]s first",
+				unusable.Address, m.explainFault(unusable), address)
+		}
 		if m.now < m.peers.ensurePeer(unusable.Address).contactUntil {
 			return fmt.Errorf("%w: member %s does not vote yet", ErrInProgress, unusable.Address)
 		}
@@ -126,7 +127,7 @@ func (m *Member) repairMembership() {
 		switch {
 		case slot.MemberId == 0 && isJoining:
 			m.proposeChange(raftpb.ConfChangeAddLearnerNode, other.memberID, &wire.ManagerSlot{Address: slot.Address, MemberId: other.memberID})
-		case isJoining && m.peers.hasQuorumWithout(slot):
+		case isJoining && m.hasQuorumWithout(slot):
 			m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address})
 		case slot.MemberId == 0 || other.memberID != slot.MemberId:
 			m.sender.requestStatus(slot.Address)

@@ -31,8 +31,13 @@ type peer struct {
 	nodesReachable bool
 	contactUntil   time.Duration
 	warnings       []string
-	zone           string
-	certificate    *wire.ServerCertificate
+	// isLogStalled and silentAddresses are as in its latest message.
+	isLogStalled    bool
+	silentAddresses []string
+	// silentTickCount and learnerTickCount count the ticks with a leader since its latest message, and since it last voted.
+	silentTickCount, learnerTickCount int
+	zone                              string
+	certificate                       *wire.ServerCertificate
 	// maxClusterVersion is the highest version that the process at address supports.
 	maxClusterVersion id.ClusterVersion
 	// status answers a request of this incarnation that was sent after changeTime. It therefore comes from the current
@@ -57,6 +62,8 @@ func (p *peer) discardStatus(now time.Duration) {
 type peerTable struct {
 	*memberState
 	known []*peer
+	// silentAddresses is the value of ConsensusMessage.SilentAddresses. Each change replaces it.
+	silentAddresses []string
 }
 
 func (t *peerTable) ensurePeer(address string) *peer {
@@ -111,6 +118,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.nodesReachable = message.NodesReachable
 	from.contactUntil = now + reachableTimeout
 	from.warnings, from.zone, from.certificate = message.Warnings, message.Zone, message.Certificate
+	from.isLogStalled, from.silentAddresses, from.silentTickCount = message.LogStalled, message.SilentAddresses, 0
 	from.maxClusterVersion = id.ClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.log.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)
@@ -270,22 +278,6 @@ func (t *peerTable) awaitsFirstContact(slot *wire.ManagerSlot) bool {
 	}
 	contactUntil := t.ensurePeer(slot.Address).contactUntil
 	return contactUntil < t.leaderStartTime || t.isReachable(slot) && contactUntil < deadline
-}
-
-// hasQuorumWithout reports whether the reachable voters can commit a change without the member of slot. Otherwise its
-// retirement would commit only when a directory returns, which may be the member's own and intact.
-func (t *peerTable) hasQuorumWithout(slot *wire.ManagerSlot) bool {
-	voterCount := 0
-	reachableCount := 0
-	for _, other := range t.membership.Slots {
-		if other.Voter {
-			voterCount++
-		}
-		if other.Voter && other != slot && t.isReachable(other) {
-			reachableCount++
-		}
-	}
-	return 2*reachableCount > voterCount
 }
 
 // listKnownAddresses returns every other address at which a member may be.

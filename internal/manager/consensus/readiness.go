@@ -2,18 +2,22 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
 // quorumLossDelay tells a lost quorum from an election, and a voter that is down from one whose answer is late.
 const quorumLossDelay = 3 * time.Second
 
-// CheckVoter returns an error while the member belongs to a group in which it does not vote yet. Another member must
-// not stop meanwhile.
+// CheckVoter returns an error while the member belongs to a group in which it does not vote yet, or cannot write its
+// log. Another member must not stop meanwhile.
 func (m *Member) CheckVoter() error {
 	slot := findSlot(m.membership, m.config.Address)
 	if m.group != nil && (slot.GetMemberId() != m.id || !slot.GetVoter()) {
 		return errors.New("the member is a learner until it has caught up")
+	}
+	if m.log.isStalled() {
+		return errors.New("the member cannot write its log, because its disk is full or stalled")
 	}
 	return nil
 }
@@ -32,6 +36,7 @@ func (m *Member) PollOtherVoters(now time.Duration) (mayStop bool) {
 	voterCount := 0
 	otherCount, stoppingCount := 0, 0
 	hasPrecedingVoter := false
+	working := m.listWorkingVoters(findSlot(m.membership, m.config.Address))
 	for _, slot := range m.membership.Slots {
 		if slot.Voter {
 			voterCount++
@@ -43,7 +48,9 @@ func (m *Member) PollOtherVoters(now time.Duration) (mayStop bool) {
 		other := m.peers.ensurePeer(slot.Address)
 		// An answer to a request from before the stop may come from a member that has died since.
 		isRecent := now < other.statusUntil && other.statusUntil-reachableTimeout >= m.stopTime
-		if slot.Voter && other.memberID == slot.MemberId && isRecent && other.status.HasLeader {
+		// While this member cannot write, any running voter is as useful as it is.
+		isUseful := slices.Contains(working, slot) || slot.Voter && other.memberID == slot.MemberId && m.log.isStalled()
+		if isUseful && isRecent && other.status.HasLeader {
 			otherCount++
 			if other.status.Stopping {
 				stoppingCount++

@@ -21,6 +21,9 @@ func (m *Member) ListProblems() (problems problem.List) {
 		default:
 			problems.Addf(problem.ManagerMember, "Manager member %s: It is unreachable. Start it, or replace it.", slot.Address)
 		}
+		if fault := m.explainFault(slot); fault != "" && m.peers.isReachable(slot) {
+			problems.Addf(problem.ManagerMember, "Manager member %s: It %s.", slot.Address, fault)
+		}
 		for _, warning := range warnings {
 			problems.Addf(problem.Credentials, "Manager member %s: %s", slot.Address, warning)
 		}

@@ -98,7 +98,7 @@ var _ = registerMutants([]mutant{
 		{rebuildWaitPath, "GetStores(), func(listed *wire.ListedStore) bool { return listed.StoreId == store", "GetStores(), func(listed *wire.ListedStore) bool { return false"},
 	}},
 	{name: "member-retired-without-quorum", test: "TestMajorityKeepsItsIDsAfterRunningOnEmptyDisks", testPackage: "manager/consensus", edits: []edit{
-		{"manager/consensus/membership.go", "isJoining && m.peers.hasQuorumWithout(slot)", "isJoining"},
+		{"manager/consensus/membership.go", "isJoining && m.hasQuorumWithout(slot)", "isJoining"},
 	}},
 	{name: "ready-before-rebuild", test: "TestEmptiedNodeIsReadyOnlyAsVoter", edits: []edit{
 		{"manager/scheduler/readiness.go", "case missingCount > 0:", "case false:"},

@@ -501,6 +501,10 @@ type ConsensusMessage struct {
 	LeaderTerm uint64 `protobuf:"varint,6,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The sender has received a message from a node recently.
 	NodesReachable bool `protobuf:"varint,7,opt,name=nodes_reachable,json=nodesReachable,proto3" json:"nodes_reachable,omitempty"`
+	// A write of the sender's log has been pending for seconds.
+	LogStalled bool `protobuf:"varint,190,opt,name=log_stalled,json=logStalled,proto3" json:"log_stalled,omitempty"`
+	// From cluster version 6 on: the voters from which the sender has received nothing for seconds.
+	SilentAddresses []string `protobuf:"bytes,191,rep,name=silent_addresses,json=silentAddresses,proto3" json:"silent_addresses,omitempty"`
 	// A raftpb.Message.
 	Raft          *Fragment      `protobuf:"bytes,8,opt,name=raft,proto3" json:"raft,omitempty"`
 	StatusRequest *StatusRequest `protobuf:"bytes,9,opt,name=status_request,json=statusRequest,proto3" json:"status_request,omitempty"`
@@ -606,6 +610,20 @@ func (x *ConsensusMessage) GetNodesReachable() bool {
 		return x.NodesReachable
 	}
 	return false
+}
+
+func (x *ConsensusMessage) GetLogStalled() bool {
+	if x != nil {
+		return x.LogStalled
+	}
+	return false
+}
+
+func (x *ConsensusMessage) GetSilentAddresses() []string {
+	if x != nil {
+		return x.SilentAddresses
+	}
+	return nil
 }
 
 func (x *ConsensusMessage) GetRaft() *Fragment {
@@ -912,7 +930,7 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xfd\x05\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xcb\x06\n" +
 	"\x10ConsensusMessage\x12\x1a\n" +
 	"\bwarnings\x18< \x03(\tR\bwarnings\x12D\n" +
 	"\vcertificate\x18= \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x12\x18\n" +
@@ -923,7 +941,10 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x10high_water_marks\x18\x05 \x03(\v2\x1e.keelson.wire.v1.HighWaterMarkR\x0ehighWaterMarks\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +
 	"leaderTerm\x12'\n" +
-	"\x0fnodes_reachable\x18\a \x01(\bR\x0enodesReachable\x12-\n" +
+	"\x0fnodes_reachable\x18\a \x01(\bR\x0enodesReachable\x12 \n" +
+	"\vlog_stalled\x18\xbe\x01 \x01(\bR\n" +
+	"logStalled\x12*\n" +
+	"\x10silent_addresses\x18\xbf\x01 \x03(\tR\x0fsilentAddresses\x12-\n" +
 	"\x04raft\x18\b \x01(\v2\x19.keelson.wire.v1.FragmentR\x04raft\x12E\n" +
 	"\x0estatus_request\x18\t \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\rstatusRequest\x125\n" +
 	"\x06status\x18\n" +
