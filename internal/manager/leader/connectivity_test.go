@@ -127,6 +127,13 @@ func TestFullVoterCountsInNoUpgradeOrStop(t *testing.T) {
 	c.runUntil(10*time.Second, "node-0 may exit", func() bool { return c.leader.nodes.GetNode(stopping.getID()).MayExit })
 }
 
+func TestReplicasLeaveFullNodeAlthoughUnderReplicated(t *testing.T) {
+	c := startCluster(t, 4, 4, 8, view.Options{})
+	c.nodes[0].heartbeat.DiskFull = true
+	c.runWithDisks(2*time.Minute, []fakeDisk{{1000, 990}, {1000, 0}, {1000, 0}, {1000, 0}}, getOneByte)
+	c.requireReplicaCount(0, 0, 0)
+}
+
 func TestClusterWithoutSpaceCanBeUpgraded(t *testing.T) {
 	c := startCluster(t, 3, 3, 3, view.Options{})
 	for _, n := range c.nodes {

@@ -10,7 +10,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // idleBalanceInterval is the time between two balancing passes that find nothing to do.
@@ -83,8 +82,7 @@ func (bl *Balancer) BalanceCluster() {
 }
 
 func isMovable(p *view.Partition) bool {
-	return p.Task == nil && p.RepairPriority == 0 &&
-		p.Health == view.Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY}
+	return p.Task == nil && p.RepairPriority == 0 && p.Health.IsSettled
 }
 
 // mover implements placement.Mover.

@@ -53,8 +53,10 @@ type Partition struct {
 type Health struct {
 	State             keelsonv1.PartitionHealth
 	IsUnderReplicated bool
-	isResizing        bool
-	isUpdating        bool
+	// IsSettled is true if the partition serves with the voters and settings of its table, and at most lacks space on some.
+	IsSettled  bool
+	isResizing bool
+	isUpdating bool
 }
 
 func (h Health) IsUnavailable() bool {
@@ -233,6 +235,9 @@ func (ts *TableSet) UpdateHealth(p *Partition) {
 	default:
 		next.State = keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY
 	}
+	next.IsSettled = !next.IsUnavailable() && current == nil && !p.HasLearner() && !next.isResizing && !next.isUpdating &&
+		(!next.IsUnderReplicated || !slices.ContainsFunc(p.Voters,
+			func(m state.Member) bool { return !ts.nodes.IsComplete(p, m) || ts.nodes.IsDisconnected(p, m) }))
 	if p.Health.IsUnavailable() && !next.IsUnavailable() {
 		ts.FailoverTime = ts.term.Now
 	}
