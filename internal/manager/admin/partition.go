@@ -178,6 +178,10 @@ func (ph *PartitionHandler) ExplainHealth(p *view.Partition) (problem, remedy st
 	case !p.Health.IsUnderReplicated:
 		return "", ""
 	}
+	return ph.explainUnderReplication(p)
+}
+
+func (ph *PartitionHandler) explainUnderReplication(p *view.Partition) (problem, remedy string) {
 	problem = fmt.Sprintf("%d of %d replicas are live: %s.", ph.nodes.CountWorking(p), p.Table.Info.ReplicaCount,
 		ph.nodes.DescribeVoters(p))
 	switch replaced, needsCopy := ph.repairer.FindDeficit(p); {
