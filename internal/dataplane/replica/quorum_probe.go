@@ -27,8 +27,8 @@ func (h *Host) ProbeQuorums() {
 	}
 }
 
-// CollectPeers adds the other nodes that have a voter of a partition here, or a learner of a primary here.
-func (h *Host) CollectPeers(peers map[id.Node]bool) {
+// CollectPeers adds the other nodes that have a voter of a partition on h, or a learner of a primary on h.
+func CollectPeers(h *Host, peers map[id.Node]bool) {
 	addMembers := func(members []*wire.Member) {
 		for _, member := range members {
 			peers[id.Node(member.NodeId)] = true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 )
@@ -51,7 +52,7 @@ func (n *Node) probeQuorums() error {
 	for _, s := range n.shards {
 		s.runAction(func() {
 			s.ProbeQuorums()
-			s.CollectPeers(peers)
+			replica.CollectPeers(s.Host, peers)
 		})
 	}
 	n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.SetPeers(peers) })
