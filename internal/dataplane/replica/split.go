@@ -19,6 +19,8 @@ import (
 const (
 	// preparationTimeout ends a preparation for which the manager has stopped asking.
 	preparationTimeout = time.Minute
+	// voterTimeout ends a preparation during which some voter has been unfit for that long.
+	voterTimeout = 5 * time.Second
 	// drainTimeout, plus the allowances for a slow disk and a distant voter, ends a term whose voters do not all take its last entry.
 	drainTimeout, maxDistanceAllowance = 200 * time.Millisecond, time.Second
 	// maxMirroredBytes is the size above which the staged copies of a batch take an entry of their own.
@@ -37,7 +39,9 @@ type splitter struct {
 	stagedTime, replicationDelay time.Duration
 	// deadline is the timeout of the preparation or of the drain.
 	deadline time.Duration
-	copies   partition.Batch
+	// voterDeadline is voterTimeout after the last command that found all voters fit.
+	voterDeadline time.Duration
+	copies        partition.Batch
 }
 
 // handleCommand takes PREPARE_SPLIT or SPLIT for this term.
@@ -49,9 +53,15 @@ func (s *splitter) handleCommand(command *wire.ReplicaCommand) {
 		return
 	}
 	refusal := s.findPartitionRefusal()
-	if refusal == "" && (!isPreparation || s.staging == nil) {
-		// A voter that lags briefly ends no running preparation.
-		refusal = s.findVoterRefusal()
+	switch voterRefusal := s.findVoterRefusal(); {
+	case refusal != "":
+	case voterRefusal == "":
+		s.voterDeadline = p.host.now + voterTimeout
+	case !isPreparation || s.staging == nil:
+		refusal = voterRefusal
+	case p.host.now >= s.voterDeadline:
+		refusal = voterRefusal
+		s.cancelPreparation()
 	}
 	switch {
 	case refusal != "":
@@ -150,6 +160,11 @@ func (s *splitter) isPrepared() bool {
 
 func (s *splitter) endPreparation() { *s = splitter{primary: s.primary} }
 
+func (s *splitter) cancelPreparation() {
+	s.staging.Cancel()
+	s.endPreparation()
+}
+
 // isHeldByAll reports whether every voter could clone the data at index.
 func (s *splitter) isHeldByAll(index id.Index) bool {
 	p := s.primary
@@ -217,8 +232,7 @@ func (s *splitter) handleTick() {
 		p.stopServing()
 		p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, p.replica.promised)
 	default:
-		s.staging.Cancel()
-		s.endPreparation()
+		s.cancelPreparation()
 	}
 }
 

@@ -67,8 +67,18 @@ var rules = []rule{
 
 var unknownRule = rule{owner: ownerNone, refusal: "it has a record of an unknown kind"}
 
+// SessionJobName is the kind and suffix of the record.JobOfSessions with the bound 0, which each child gets. The child's
+// sessions hold replies for its sibling's keys, which no purge in the sibling reaches.
+var SessionJobName = string(binary.BigEndian.AppendUint64(matchJob(record.JobOfSessions), 0))
+
+// sessionJobRule keeps the end of the parent's own job from deleting those of its children.
+var sessionJobRule = rule{owner: ownerNeither}
+
 // findRule takes the kind and the suffix of an own record.
 func findRule(name []byte) *rule {
+	if string(name) == SessionJobName {
+		return &sessionJobRule
+	}
 	for index := range rules {
 		if bytes.HasPrefix(name, rules[index].prefix) {
 			return &rules[index]

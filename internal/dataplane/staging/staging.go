@@ -3,7 +3,7 @@
 // A partition's own records are not in the order of their hashes, so a clone cannot divide them by a key range. The primary
 // therefore copies each into the own area of the child that needs it (owner.go), with ordinary entries:
 //
-//  1. It logs a marker, and deletes the areas of both children.
+//  1. It logs a marker, and replaces the records of both children with SessionJobName.
 //  2. From then on, each proposal gets a staged copy of every mutation of an own record.
 //  3. It copies the existing records in slices. Their reads include uncommitted entries, so no slice revives a deleted record.
 //
@@ -96,6 +96,9 @@ func (s *Stager) Start(sliceBytes int, onResult func()) partition.Staging {
 	var batch partition.Batch
 	s.deleteAreas(&batch)
 	batch.Put(s.makeMarker())
+	for _, area := range s.childAreas {
+		batch.Put(append(area[:], SessionJobName...))
+	}
 	s.primary.Propose(batch, nil)
 	started := &staging{Stager: s, sliceBytes: sliceBytes, cursor: s.area.GetRange().Start}
 	s.current, s.needsCleanup = started, false

@@ -87,7 +87,7 @@ func TestChildrenGetTheLatestRecordsUnderConcurrentWrites(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(memprimary.New(1e15))
 		// sides holds the children that must get each record.
-		sides := map[string][]int{"K": {0}}
+		sides := map[string][]int{"K": {0}, SessionJobName: nil}
 		for index := range 8 {
 			workflowID := fmt.Sprint("workflow-", index)
 			sides[makeListingName(workflowID)] = []int{int(layout.HashKey(workflowID) >> 63)}
@@ -130,6 +130,8 @@ func TestChildrenGetTheLatestRecordsUnderConcurrentWrites(t *testing.T) {
 			}
 		}
 		for side, area := range f.stager.childAreas {
+			expected[side] = append(expected[side], SessionJobName+"=")
+			slices.Sort(expected[side])
 			if actual := f.listRecords(area); !slices.Equal(actual, expected[side]) {
 				t.Fatalf("child %d has %q, expected %q", side, actual, expected[side])
 			}
@@ -161,7 +163,7 @@ func TestMarkerDeletesOnlyTheRecordsOfAnEarlierTerm(t *testing.T) {
 	f.runUntilIdle()
 	f.stager.HandleMarker()
 	f.runUntilIdle()
-	testutil.RequireValue(t, "the number of records of the present staging", len(f.listRecords(f.stager.childAreas[1])), 1)
+	testutil.RequireValue(t, "the number of records of the present staging", len(f.listRecords(f.stager.childAreas[1])), 2)
 	f = newFixture(f.Stop(true))
 	f.stager.HandleMarker()
 	f.runUntilIdle()

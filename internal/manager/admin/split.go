@@ -11,8 +11,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// splitCallDuration is the time after which a call returns the progress of incomplete splits.
-const splitCallDuration = time.Second
+// splitCallDuration is the time after which a call returns the progress of incomplete splits. Requested splits start only
+// during a call, so it also bounds the delay of an interruption.
+const splitCallDuration = 250 * time.Millisecond
 
 // SplitHandler answers the calls that split partitions. They are idempotent, so their results are not recorded.
 type SplitHandler struct {

@@ -176,3 +176,14 @@ func TestTableWithGivenLeavesSurvivesRebuild(t *testing.T) {
 	}
 	c.requireNoObsoleteReplicas()
 }
+
+func TestNoSplitStartsAfterItsCall(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, view.Options{})
+	progress := &keelsonv1.SplitTableResponse{}
+	c.invokeMethod("SplitTable", &keelsonv1.SplitTableRequest{PartitionCount: 1024}, progress)
+	c.runFor(10 * time.Second)
+	// Each partition is on all nodes, so one split runs at a time.
+	if count := c.getStatus().PartitionCount; count == 4 || count > progress.Table.PartitionCount+1 {
+		t.Errorf("the table has %d partitions, and had %d at the end of the call", count, progress.Table.PartitionCount)
+	}
+}

@@ -25,14 +25,14 @@ const (
 	defaultOperationsPerSecond = 5000
 	// minBytes keeps the split of a nearly empty partition, whose size is mostly overhead, from repeating.
 	minBytes = 1 << 20
-	// requestLifetime is the time for which an operator's call starts splits.
-	requestLifetime = 3 * time.Second
 	// holdLifetime is the time for which a call of HoldSplits delays splits. The backup repeats it each second.
 	holdLifetime = 3 * time.Second
 	// maxReportedCount bounds the blockers of a response, and the warnings of the status.
 	maxReportedCount = 10
 	// warningFailureCount is the number of failed runs after which the status names a partition.
 	warningFailureCount = 5
+	// requestedCause is the logged cause of a split that no threshold calls for.
+	requestedCause = "an operator has requested it"
 )
 
 // AddDefaultThresholds returns the settings, which may be nil, of a table that is created under version.
@@ -67,18 +67,9 @@ type Planner struct {
 	repairQueue *scheduler.RepairQueue
 	splitter    *Splitter
 
-	// requests holds the end of each requested partition's requestLifetime.
-	requests map[id.Partition]time.Duration
-	growths  map[id.Table]growth
-	loads    loadTracker
+	loads loadTracker
 	// holds has the end of each table's holdLifetime.
 	holds map[id.Table]time.Duration
-}
-
-// growth is a request to split every partition of a table whose index is below indexLimit.
-type growth struct {
-	indexLimit uint32
-	expiry     time.Duration
 }
 
 func NewPlanner(
@@ -86,8 +77,8 @@ func NewPlanner(
 ) *Planner {
 	return &Planner{
 		term: term, nodes: nodeSet, tables: tables, repairQueue: repairQueue, splitter: splitter,
-		loads:    loadTracker{updateTime: term.Now, loads: map[id.Partition]*partitionLoad{}},
-		requests: map[id.Partition]time.Duration{}, growths: map[id.Table]growth{}, holds: map[id.Table]time.Duration{},
+		loads: loadTracker{updateTime: term.Now, loads: map[id.Partition]*partitionLoad{}},
+		holds: map[id.Table]time.Duration{},
 	}
 }
 
@@ -160,31 +151,17 @@ func (pl *Planner) findDelay(p *view.Partition) string {
 
 func isRunning(p *view.Partition) bool { return p.Task != nil && p.Task.Split != nil }
 
-// maybeStart ignores a nil p.
 func (pl *Planner) maybeStart(p *view.Partition, cause string) {
-	if p != nil && pl.splitter.hasFreeVoters(p) && !isRunning(p) && pl.findObstacle(p) == "" && pl.findDelay(p) == "" &&
+	if pl.splitter.hasFreeVoters(p) && !isRunning(p) && pl.findObstacle(p) == "" && pl.findDelay(p) == "" &&
 		pl.checkLimits(p.Table, len(pl.splitter.runs)+1, p.ID.GetIndex()) == nil {
 		pl.splitter.startRun(p, cause)
 	}
 }
 
-// StartSplits runs at each tick.
+// StartSplits starts the automatic splits. It runs at each tick.
 func (pl *Planner) StartSplits() {
-	const requested = "an operator has requested it"
 	pl.splitter.forgetFailures()
-	maps.DeleteFunc(pl.requests, func(_ id.Partition, expiry time.Duration) bool { return pl.term.Now >= expiry })
-	maps.DeleteFunc(pl.growths, func(_ id.Table, g growth) bool { return pl.term.Now >= g.expiry })
 	maps.DeleteFunc(pl.holds, func(_ id.Table, expiry time.Duration) bool { return pl.term.Now >= expiry })
-	for _, partition := range slices.Sorted(maps.Keys(pl.requests)) {
-		pl.maybeStart(pl.tables.FindPartition(partition), requested)
-	}
-	for _, t := range pl.tables.All {
-		if g, found := pl.growths[id.Table(t.Info.Id)]; found {
-			for _, p := range listLeavesBefore(t, g.indexLimit) {
-				pl.maybeStart(p, requested)
-			}
-		}
-	}
 	for p, candidate := range pl.iterateCandidates() {
 		if candidate.IsLoad {
 			pl.loads.markBusy(p.ID)
@@ -237,10 +214,9 @@ func (pl *Planner) ListWarnings() (warnings []string) {
 // HoldSplits lets a backup end although its table keeps growing. The splits that have begun continue.
 func (pl *Planner) HoldSplits(table id.Table) { pl.holds[table] = pl.term.Now + holdLifetime }
 
-// RequestPartition asks for the split of p. It returns what that waits for, or "". After an error, nothing has changed.
+// RequestPartition starts the split of p if it can, and otherwise returns what that waits for. The request is not kept.
 func (pl *Planner) RequestPartition(p *view.Partition) (delay string, _ error) {
 	if isRunning(p) {
-		pl.requests[p.ID] = pl.term.Now + requestLifetime
 		return "", nil
 	}
 	err := pl.checkLimits(p.Table, 1, p.ID.GetIndex())
@@ -251,18 +227,17 @@ func (pl *Planner) RequestPartition(p *view.Partition) (delay string, _ error) {
 		err = cmp.Or(err, fmt.Errorf("%d tries have failed: %s", failed.count, failed.cause))
 	}
 	if err != nil {
-		delete(pl.requests, p.ID)
 		return "", fmt.Errorf("partition %s cannot split: %w", p.GetName(), err)
 	}
-	pl.requests[p.ID] = pl.term.Now + requestLifetime
 	if !pl.splitter.hasFreeVoters(p) {
 		return "its nodes take part in another split", nil
 	}
+	pl.maybeStart(p, requestedCause)
 	return pl.findDelay(p), nil
 }
 
-// RequestGrowth asks for the splits that give t partitionCount partitions, which is more than it has. It returns why some
-// cannot start. After an error, nothing has changed.
+// RequestGrowth starts some of the splits that give t partitionCount partitions, which is more than it has. It returns why
+// others cannot start. The request is not kept. After an error, nothing has changed.
 func (pl *Planner) RequestGrowth(t *view.Table, partitionCount int) (blockers []string, _ error) {
 	addedCount := partitionCount - len(t.Partitions)
 	err := pl.checkLimits(t, addedCount, 0)
@@ -276,8 +251,11 @@ func (pl *Planner) RequestGrowth(t *view.Table, partitionCount int) (blockers []
 	if err = cmp.Or(err, pl.checkLimits(t, addedCount, max(indexLimit, 1)-1)); err != nil {
 		return nil, fmt.Errorf("table %q cannot grow to %d partitions: %w", t.Info.Name, partitionCount, err)
 	}
-	pl.growths[id.Table(t.Info.Id)] = growth{indexLimit, pl.term.Now + requestLifetime}
-	for _, p := range listLeavesBefore(t, indexLimit) {
+	leaves := listLeavesBefore(t, indexLimit)
+	for _, p := range leaves {
+		pl.maybeStart(p, requestedCause)
+	}
+	for _, p := range leaves {
 		blocker := pl.findObstacle(p)
 		if failed := pl.splitter.failures[p.ID]; failed != nil && failed.count >= warningFailureCount {
 			blocker = cmp.Or(blocker, failed.cause)

@@ -92,18 +92,28 @@ func (e *Extractor) readOwnRecords(maxBytes int) (covered keys.Range, kept parti
 	if err != nil {
 		return keys.Range{}, nil, err
 	}
+	covered = keys.Range{Start: e.unread.Start, End: e.area.GetRange().End}
+	if !bytes.Equal(read.End, sourceRange.End) {
+		covered.End = slices.Concat(e.area[:], read.End[prefixLength:])
+	}
+	jobKey := append(e.area[:], staging.SessionJobName...)
+	needsJob := covered.Contains(jobKey)
 	for row := range rows.IterateMutations() {
-		value, isInherited, err := staging.InheritRecord(row.Key[prefixLength:], row.Value, e.hashes)
+		name := row.Key[prefixLength:]
+		if needsJob && string(name) >= staging.SessionJobName {
+			kept.Put(jobKey)
+			needsJob = false
+		}
+		value, isInherited, err := staging.InheritRecord(name, row.Value, e.hashes)
 		if err != nil {
 			return keys.Range{}, nil, err
 		}
 		if isInherited {
-			kept.Put(slices.Concat(e.area[:], row.Key[prefixLength:]), value)
+			kept.Put(slices.Concat(e.area[:], name), value)
 		}
 	}
-	covered = keys.Range{Start: e.unread.Start, End: e.area.GetRange().End}
-	if !bytes.Equal(read.End, sourceRange.End) {
-		covered.End = slices.Concat(e.area[:], read.End[prefixLength:])
+	if needsJob {
+		kept.Put(jobKey)
 	}
 	return covered, kept, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/staging"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -36,6 +37,9 @@ func makeRows(index uint32) mapSource {
 	tree := layout.New(1)
 	area := keys.MakeOwnArea(id.MakePartition(1, index), tree)
 	rows := mapSource{string(keys.AppendPartitionPrefix(nil, area, keys.KindSession)) + "session": "result"}
+	if index > 0 {
+		rows[string(area[:])+staging.SessionJobName] = ""
+	}
 	for sequence := range uint64(64) {
 		if key := fmt.Sprint("key-", sequence); tree.HoldsHash(index, layout.HashKey(key)) {
 			rows[string(keys.AppendKeyPrefix(nil, 1, key, keys.KindItem))] = "item"

@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
+	"github.com/dilworth-freight/keelson/internal/dataplane/staging"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -135,12 +136,18 @@ func (o *splitOracle) checkStagedRecords(query replicaQuery) {
 		for _, row := range rows.List(childArea.GetRange()) {
 			name := row.Key[len(childArea):]
 			holders[string(name)] = append(holders[string(name)], child)
+			if string(name) == staging.SessionJobName {
+				continue
+			}
 			// The count of effects gains a flag.
 			value, found := rows.Get(slices.Concat(area[:], name))
 			if !found || !bytes.Equal(value, row.Value) && (keys.Kind(name[0]) != record.KindEffectCount || !bytes.HasPrefix(row.Value, value[:1])) {
 				w.reportViolation("wrong staged record: child %v has %x with %x, but its parent has %x (found: %v)", child, name, row.Value, value, found)
 			}
 		}
+	}
+	if actual := holders[staging.SessionJobName]; !slices.Equal(actual, children) {
+		w.reportViolation("wrong staged record: the job for the sessions of partition %v is in the children %v", parent.id, actual)
 	}
 	for _, row := range rows.List(area.GetRange()) {
 		w.counters["path: staged record checked"]++

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -430,4 +431,60 @@ func TestDrainWaitsForDistantVoter(t *testing.T) {
 			s.reportViolation("the split took %v, expected one attempt", s.now-startTime)
 		}
 	})
+}
+
+func TestPurgeAfterSplitErasesRepliesInBothChildren(t *testing.T) {
+	for name, step := range map[string]time.Duration{"present call": 0, "call during a step forward": longOutage} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				// The reply of an increment has the counter as a varint.
+				const secret = "\xd3\xe5\xe3\xf2\xe5\xf4\xd3\x21"
+				delta, _ := binary.Uvarint([]byte(secret))
+				stepClocks := func(offset time.Duration) {
+					setClocks(s.world, s.listServers(), offset)
+					s.runFor(3 * time.Second)
+					s.acceptTime()
+					s.runFor(3 * time.Second)
+				}
+				stepClocks(step)
+				s.executeRequest("customer", &wire.Request{Write: &keelsonv1.WriteRequest{PartitionKey: "customer", Mutations: []*keelsonv1.Mutation{
+					convertMutation(checker.Mutation{Action: checker.ActionIncrement, Delta: int64(delta)}),
+				}}})
+				stepClocks(0)
+				s.splitLeaf(s.getRoot())
+				s.restartWithErasure()
+				if len(s.listFilesWith(secret)) == 0 {
+					s.reportViolation("no file has the reply before the purge")
+				}
+				s.executeRequest("customer", makePurge("customer"))
+				s.runFor(6 * time.Minute)
+				s.waitForErasure()
+				if paths := s.listFilesWith(secret); len(paths) > 0 {
+					s.reportViolation("the reply of the purged key is in %q", paths)
+				}
+			})
+		})
+	}
+}
+
+func TestVoterThatFailsDuringPreparationEndsIt(t *testing.T) {
+	for name, failVoter := range map[string]func(s *script, voter *node){
+		"stopped": func(s *script, voter *node) { s.stopNodes(voter) }, "cut off from its peers": func(*script, *node) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				voter, command := s.secondaries[0], &capturedMessage{}
+				s.dropMessages(command.captureMatch(matchCommand(wire.CommandType_COMMAND_TYPE_PREPARE_SPLIT), true))
+				s.requestSplitUntil(s.getRoot(), "the manager sends PREPARE_SPLIT", command.isCaptured)
+				s.dropMessages(matchPeerMessageFrom(voter))
+				command.deliverControl()
+				s.runFor(50 * time.Millisecond)
+				failVoter(s, voter)
+				s.runFor(2 * time.Second)
+				s.requireCounter("replica response: RESPONSE_TYPE_SPLIT_REFUSED", 0)
+				s.runFor(6 * time.Second)
+				s.requireCounter("replica response: RESPONSE_TYPE_SPLIT_REFUSED", 1)
+			})
+		})
+	}
 }

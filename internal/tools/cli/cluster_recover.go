@@ -83,7 +83,10 @@ If most manager members are lost, first start the remaining ones with empty dire
 		if plan, err = r.callForceRecover(plan, true); err != nil {
 			return fmt.Errorf("%w\nOther partitions may have been recovered as planned, and no node was removed. Repeat the command", err)
 		}
-		if err := r.finishRecovery(plan); err != nil {
+		if err := r.removeLostNodes(); err != nil {
+			return err
+		}
+		if plan, err = r.waitForPrimaries(plan); err != nil {
 			return err
 		}
 		return r.printPlan(fmt.Sprintf("Recovered %d partitions. Add nodes to restore their redundancy.", len(plan)), needsRebuild, plan)
@@ -228,8 +231,7 @@ func (r *clusterRecovery) callForceRecover(plan []partitionRecovery, isConfirmed
 	return slices.DeleteFunc(plan, func(p partitionRecovery) bool { return p.Table == "" }), err
 }
 
-// finishRecovery removes the lost nodes, and waits until every partition has a primary.
-func (r *clusterRecovery) finishRecovery(plan []partitionRecovery) error {
+func (r *clusterRecovery) removeLostNodes() error {
 	nodes, err := invokeMethod(r.commandSession, r.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 	if err != nil {
 		return err
@@ -244,8 +246,50 @@ func (r *clusterRecovery) finishRecovery(plan []partitionRecovery) error {
 			return err
 		}
 	}
-	return r.waitUntil(func() (waitState, error) {
+	return nil
+}
+
+// waitForPrimaries waits until every partition has a primary, and returns plan with the recoveries that this has needed. A
+// recovery can complete a split, whose children then lack a quorum too.
+func (r *clusterRecovery) waitForPrimaries(plan []partitionRecovery) ([]partitionRecovery, error) {
+	deadline := time.Now().Add(survivorStartTimeout)
+	err := r.waitUntil(func() (waitState, error) {
 		pending, err := r.listPartitions(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY)
-		return waitState{done: len(pending) == 0, description: "Recovered partitions", doneCount: len(plan) - len(pending), totalCount: len(plan)}, err
+		state := waitState{
+			done: len(pending) == 0, description: "Recovered partitions", doneCount: max(len(plan)-len(pending), 0), totalCount: len(plan),
+			interruption: "repeat the command",
+		}
+		if err != nil || state.done {
+			return state, err
+		}
+		added, err := r.recoverWithoutConfirmation()
+		if plan = append(plan, added...); err == nil {
+			deadline = time.Now().Add(survivorStartTimeout)
+		} else if time.Now().After(deadline) {
+			return state, fmt.Errorf("%w\nThe planned partitions were recovered, and the lost nodes were removed. Repeat the command", err)
+		}
+		return state, nil
 	})
+	return plan, err
+}
+
+// recoverWithoutConfirmation recovers the partitions that lack a quorum. It fails if one would lose more than the lost nodes hold.
+func (r *clusterRecovery) recoverWithoutConfirmation() ([]partitionRecovery, error) {
+	plan, err := r.listPartitions(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)
+	if err != nil {
+		return nil, err
+	}
+	if plan, err = r.callForceRecover(plan, false); err != nil {
+		return nil, err
+	}
+	if err := r.checkAbandonedNodes(plan); err != nil {
+		return nil, err
+	}
+	if warnings := listRecoveryWarnings(plan); len(warnings) > 0 {
+		return nil, errors.New(strings.Join(warnings, "\n"))
+	}
+	if plan, err = r.callForceRecover(plan, true); err != nil {
+		return nil, err
+	}
+	return plan, nil
 }

@@ -1,13 +1,29 @@
 package cli
 
 import (
+	"context"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-const splitInterruption = "no further split starts"
+const (
+	splitInterruption = "no further split starts"
+	// lastCallTimeout bounds the wait of an interrupted command for its running call.
+	lastCallTimeout = 2 * time.Second
+)
+
+// invokeSplitMethod is invokeMethod, except that an interruption lets the call end. The manager starts splits until then.
+func invokeSplitMethod[Request, Response any](s *commandSession, method func(context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.command.Context()), s.timeout)
+	defer cancel()
+	defer context.AfterFunc(s.command.Context(), func() { time.AfterFunc(lastCallTimeout, cancel) })()
+	return method(ctx, request)
+}
 
 func newPartitionSplitCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
@@ -26,9 +42,11 @@ func newPartitionSplitCommand(connection *connectionFlags) *cobra.Command {
 			}
 			var response *keelsonv1.SplitPartitionResponse
 			if err := s.waitUntil(func() (waitState, error) {
-				response, err = invokeMethod(s, s.admin.SplitPartition,
+				response, err = invokeSplitMethod(s, s.admin.SplitPartition,
 					&keelsonv1.SplitPartitionRequest{Table: table.Name, TableId: table.Id, Partition: index})
-				state := waitState{done: response.GetComplete(), description: "Split partitions", totalCount: 1, interruption: splitInterruption}
+				state := waitState{
+					done: response.GetComplete(), description: "Split partitions", totalCount: 1, interruption: splitInterruption, isLongPoll: true,
+				}
 				if response.GetBlocker() != "" {
 					state.blockers = []string{response.Blocker}
 				}
@@ -61,11 +79,11 @@ func newTableSplitCommand(connection *connectionFlags) *cobra.Command {
 		}
 		var response *keelsonv1.SplitTableResponse
 		if err := s.waitUntil(func() (waitState, error) {
-			response, err = invokeMethod(s, s.admin.SplitTable,
+			response, err = invokeSplitMethod(s, s.admin.SplitTable,
 				&keelsonv1.SplitTableRequest{Table: table.Name, TableId: table.Id, PartitionCount: *partitionCount})
 			return waitState{
 				done: response.GetComplete(), description: "Partitions", blockers: response.GetBlockers(), interruption: splitInterruption,
-				doneCount: int(response.GetTable().GetPartitionCount()), totalCount: int(*partitionCount),
+				doneCount: int(response.GetTable().GetPartitionCount()), totalCount: int(*partitionCount), isLongPoll: true,
 			}, err
 		}); err != nil {
 			return err

@@ -27,6 +27,8 @@ type waitState struct {
 	blockers []string
 	// interruption says what becomes of the work without the command. By default the cluster continues it.
 	interruption string
+	// isLongPoll is true if the check itself waits, and the work proceeds only meanwhile.
+	isLongPoll bool
 }
 
 // addWaitFlag adds --wait, which is true by default.
@@ -51,6 +53,9 @@ func (s *commandSession) waitUntil(check func() (waitState, error)) error {
 			}
 		}
 		progress.showProgress(state.description, state.doneCount, state.totalCount)
+		if state.isLongPoll {
+			interval = minPollInterval
+		}
 		if !wait.Sleep(s.command.Context(), interval) {
 			return fmt.Errorf("interrupted at %q (%d/%d); %s", state.description, state.doneCount, state.totalCount,
 				cmp.Or(state.interruption, "the cluster continues the work"))

@@ -141,8 +141,9 @@ func (e *Erasure) prepareSessionSlice(subject []byte, cursor string) (batch part
 		return kv.EraseLaterSessions(primary, bound, cursor, binary.BigEndian.Uint64(purgeVersion))
 	}
 	batch, isLoaded = e.items.EraseSessions(primary, bound)
-	if isLoaded && batch == nil && bound > e.items.GetSessionBound(primary) && primary.GetClusterVersion() >= id.ClusterVersion6 {
-		// The time has stepped back since the purge, so the horizon may never reach bound.
+	// If the time has stepped back since the purge, the horizon may never reach bound.
+	if isLoaded && (bound == 0 ||
+		batch == nil && bound > e.items.GetSessionBound(primary) && primary.GetClusterVersion() >= id.ClusterVersion6) {
 		e.storeSessionJobs(&batch)
 	}
 	return batch, "", isLoaded

@@ -59,6 +59,7 @@ const (
 	JobOfRequests JobKind = 'r'
 	// JobOfSessions + the bound of kv.EraseSessions has no value. From id.ClusterVersion6 on, that key + the version of a
 	// purge holds the cursor of kv.EraseLaterSessions, which thus starts once the retention of that purge's time has ended.
+	// A split stores the bound 0, which the child replaces with the jobs of a purge.
 	JobOfSessions JobKind = 's'
 	// JobOfSender + version + partition key + suffix of a KindSender record has no value. These run beside the others.
 	JobOfSender JobKind = 't'

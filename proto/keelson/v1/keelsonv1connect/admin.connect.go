@@ -163,7 +163,7 @@ type AdminServiceClient interface {
 	// UpdateTable returns once every partition has the settings. After a timeout the change continues.
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// SplitTable splits the shallowest partitions of a table until it has partition_count of them, and returns its progress
-	// after at most a second. Repeat the call until it is complete. No further split starts 3 s after the last call.
+	// after at most a second. Repeat the call until it is complete. Splits start only during a call.
 	SplitTable(context.Context, *v1.SplitTableRequest) (*v1.SplitTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
@@ -917,7 +917,7 @@ type AdminServiceHandler interface {
 	// UpdateTable returns once every partition has the settings. After a timeout the change continues.
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// SplitTable splits the shallowest partitions of a table until it has partition_count of them, and returns its progress
-	// after at most a second. Repeat the call until it is complete. No further split starts 3 s after the last call.
+	// after at most a second. Repeat the call until it is complete. Splits start only during a call.
 	SplitTable(context.Context, *v1.SplitTableRequest) (*v1.SplitTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
