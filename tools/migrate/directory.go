@@ -31,38 +31,59 @@ const (
 // spareBytes is the space for the manifest and the partly filled files of runs.
 const spareBytes = 8 << 20
 
-// migrateDirectory raises the format version before it changes a store. An earlier release would take a store without
-// Pebble for empty, whereas a current server refuses one that still has Pebble at any version.
-func migrateDirectory(path string, output io.Writer) (err error) {
+// migration is a locked directory that has passed the checks.
+type migration struct {
+	path      string
+	directory *datadir.Directory
+	stores    []id.Store
+	// storePaths holds the stores that have files of Pebble.
+	storePaths []string
+}
+
+// prepareMigration changes nothing. After a success, the caller closes the directory.
+func prepareMigration(path string) (*migration, error) {
 	if err := checkOwner(path); err != nil {
-		return err
+		return nil, err
 	}
 	directory, err := datadir.OpenForMigration(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { err = errors.Join(err, directory.Close()) }()
-	stores, err := directory.ListQuarantinedStores()
+	m := &migration{path: path, directory: directory}
+	if err := m.checkStores(); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return m, nil
+}
+
+// checkStores sets stores and storePaths.
+func (m *migration) checkStores() error {
+	quarantined, err := m.directory.ListQuarantinedStores()
 	if err != nil {
 		return err
 	}
-	stores = slices.Insert(stores, 0, directory.GetIdentity().StoreID)
-	var storePaths []string
-	for _, store := range stores {
-		storePath := directory.GetPathOfStore(store)
-		if directory.CheckStoreFormat(store) != nil {
-			storePaths = append(storePaths, storePath)
-		} else if err := ignoreAbsence(medium.SyncDirectory(storePath)); err != nil {
+	m.stores = slices.Insert(quarantined, 0, m.directory.GetIdentity().StoreID)
+	for _, store := range m.stores {
+		storePath := m.directory.GetPathOfStore(store)
+		if m.directory.CheckStoreFormat(store) != nil {
+			m.storePaths = append(m.storePaths, storePath)
+			err = checkSpace(storePath)
+		} else {
 			// An earlier process may have stopped before its last sync.
+			err = ignoreAbsence(medium.SyncDirectory(storePath))
+		}
+		if err != nil {
 			return err
 		}
 	}
-	for _, storePath := range storePaths {
-		if err := checkSpace(storePath); err != nil {
-			return err
-		}
-	}
-	if err := createBounds(directory, stores, output); err != nil {
+	return nil
+}
+
+// migrateDirectory raises the format version before it changes a store. An earlier release would take a store without
+// Pebble for empty, whereas a current server refuses one that still has Pebble at any version.
+func (m *migration) migrateDirectory(output io.Writer) (err error) {
+	path, directory := m.path, m.directory
+	if err := createBounds(directory, m.stores, output); err != nil {
 		return err
 	}
 	if directory.GetIdentity().StoreID == 0 {
@@ -73,7 +94,7 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 	if err := medium.SyncDirectory(path); err != nil {
 		return err
 	}
-	for _, storePath := range storePaths {
+	for _, storePath := range m.storePaths {
 		// A quarantined store that fails does not delay the others.
 		if storeErr := migrateStore(storePath, output); storeErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", filepath.Base(storePath), storeErr))

@@ -29,12 +29,10 @@ After an interruption or a failure, run the same command again. It changes nothi
 		Args:    cobra.MinimumNArgs(1),
 		Version: version.Get(),
 		Run: func(_ *cobra.Command, paths []string) {
-			for _, path := range paths {
-				if err := migrateDirectory(path, output); err != nil {
-					fmt.Fprintf(errorOutput, "keelson-migrate: %s: %v\n", path, explainError(err))
-					exitCode = exitFailure
-				}
-			}
+			migrateDirectories(paths, output, func(path string, err error) {
+				fmt.Fprintf(errorOutput, "keelson-migrate: %s: %v\n", path, explainError(err))
+				exitCode = exitFailure
+			})
 		},
 	}
 	command.SetArgs(arguments)
@@ -44,6 +42,29 @@ After an interruption or a failure, run the same command again. It changes nothi
 		return exitUsage
 	}
 	return exitCode
+}
+
+// migrateDirectories changes no directory unless all pass their checks, so that the earlier release can still start.
+func migrateDirectories(paths []string, output io.Writer, reportError func(path string, err error)) {
+	var migrations []*migration
+	for _, path := range paths {
+		if m, err := prepareMigration(path); err != nil {
+			reportError(path, err)
+		} else {
+			migrations = append(migrations, m)
+		}
+	}
+	for _, m := range migrations {
+		var err error
+		if len(migrations) == len(paths) {
+			err = m.migrateDirectory(output)
+		} else {
+			fmt.Fprintf(output, "%s: unchanged, because another directory has failed its checks\n", m.path)
+		}
+		if err = errors.Join(err, m.directory.Close()); err != nil {
+			reportError(m.path, err)
+		}
+	}
 }
 
 func explainError(err error) error {

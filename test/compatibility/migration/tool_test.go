@@ -191,12 +191,15 @@ func TestFullDiskIsRefusedBeforeAnyChange(t *testing.T) {
 	disk, err := faultfs.Mount(backingPath, mountPath)
 	harness.RequireFeature(t, "FUSE", err)
 	defer func() { testutil.RequireNoError(t, disk.Unmount()) }()
-	expected := hashFiles(t, backingPath)
+	managerPath := t.TempDir()
+	format1Fixture.extractDirectory(t, "manager-0", managerPath)
+	expected, expectedOfManager := hashFiles(t, backingPath), hashFiles(t, managerPath)
 	disk.SetFull(true)
-	if output, err := runTool(t, mountPath); err == nil || !strings.Contains(output, "needs about") {
+	if output, err := runTool(t, managerPath, mountPath); err == nil || !strings.Contains(output, "needs about") {
 		t.Fatalf("the output is %q with error %v, expected a failure that names the required space", output, err)
 	}
 	requireSameEntries(t, hashFiles(t, backingPath), expected)
+	requireSameEntries(t, hashFiles(t, managerPath), expectedOfManager)
 }
 
 func TestDamageLosesOnlyReportedRows(t *testing.T) {
@@ -281,11 +284,11 @@ func TestBadArgumentsAreRefused(t *testing.T) {
 	defer directory.Close()
 	format1Fixture.extractDirectory(t, "manager-0", validPath)
 	for expectedText, arguments := range map[string][]string{
-		"requires at least 1 arg":            nil,
-		"no such file":                       {filepath.Join(emptyPath, "missing")},
-		"is not the data directory":          {emptyPath},
-		"stop the server":                    {lockedPath},
-		validPath + ": ready for the server": {emptyPath, validPath},
+		"requires at least 1 arg":   nil,
+		"no such file":              {filepath.Join(emptyPath, "missing")},
+		"is not the data directory": {emptyPath},
+		"stop the server":           {lockedPath},
+		validPath + ": unchanged":   {validPath, lockedPath},
 	} {
 		if output, err := runTool(t, arguments...); err == nil || !strings.Contains(output, expectedText) {
 			t.Errorf("the arguments %q gave %q and error %v, expected a failure with %q", arguments, output, err, expectedText)
