@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -142,4 +143,34 @@ func TestTableWithSettingOfLaterVersionIsRestoredAndChanged(t *testing.T) {
 	c.invokeMethod("UpdateTable", update, &keelsonv1.UpdateTableResponse{})
 	update.Settings.SplitBytes, update.Fields = proto.Int64(1<<40), []string{"split_bytes"}
 	requireRefusal(t, c.invokeMethod("UpdateTable", update, nil), wire.Code_CODE_FAILED_PRECONDITION, "finalize-upgrade")
+}
+
+func TestRebuildCompletesCreationOfRestoredTableWithSplits(t *testing.T) {
+	for name, isCreated := range map[string]func(isFirstNode bool, index uint32) bool{
+		"no replica":               func(bool, uint32) bool { return false },
+		"one leaf":                 func(_ bool, index uint32) bool { return index == 5 },
+		"one replica of each leaf": func(isFirstNode bool, _ uint32) bool { return isFirstNode },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 1, view.Options{})
+			c.dropsCommand = func(n *fakeNode, command *wire.ReplicaCommand) bool {
+				return !isCreated(n == c.nodes[0], id.Partition(command.Partition).GetIndex())
+			}
+			restore := makeRestoredTable("restored", 0, 192)
+			restore.Shape = []byte{0b101}
+			c.invokeMethod("CreateRestoredTable", restore, &keelsonv1.CreateTableResponse{})
+			c.runFor(2 * time.Second)
+			c.dropsCommand = nil
+			c.rebuildManager(1)
+			c.runUntil(time.Minute, "the rebuild has heard from the nodes", func() bool { return !c.state.IsRebuildWaiting() })
+			c.replaceLeader()
+			c.runUntilAvailable()
+			if leaves, expected := c.listLeaves("restored"), []uint32{1, 5, 6}; !slices.Equal(leaves, expected) {
+				t.Fatalf("the leaves are %v, expected %v", leaves, expected)
+			}
+			for _, p := range c.leader.tables.FindTable("restored").Partitions {
+				testutil.RequireValue(t, "the acknowledgement of a write", c.writeEntry(p.ID), true)
+			}
+		})
+	}
 }

@@ -156,7 +156,7 @@ func (pb *Publisher) buildStoreList(previous *view.IndexedList, quorumSets []*wi
 	for _, t := range pb.tables.All {
 		list.Tables = append(list.Tables, t.Info)
 	}
-	list.IncompleteTables = pb.listIncompleteTables(list)
+	list.IncompleteTables, list.IncompleteSplitTables = pb.listIncompleteTables(list)
 	list.LatestRestores = pb.listLatestRestores(previous)
 	list.RefusedKeyHashes = pb.listRefusedKeys(previous.GetList().GetRefusedKeyHashes())
 	for _, tableID := range slices.Sorted(maps.Keys(pb.tables.Dropped)) {

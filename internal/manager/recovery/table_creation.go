@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -13,16 +15,22 @@ import (
 // store list therefore names the tables whose creation is incomplete, and whose replicas can only be on its stores. If
 // all those stores answer, a partition of such a table that has no replica was never created.
 
-// listIncompleteTables returns the incomplete_tables of list, whose stores are set.
-func (pb *Publisher) listIncompleteTables(list *wire.StoreList) (tableIDs []uint64) {
+// listIncompleteTables returns the incomplete_tables and incomplete_split_tables of list, whose stores are set.
+func (pb *Publisher) listIncompleteTables(list *wire.StoreList) (tableIDs []uint64, shapes []*wire.TableShape) {
 	indexed := view.IndexList(list)
 	for _, t := range pb.tables.All {
-		if t.UnavailableCount > 0 && t.Leaves.CountSplits() == 0 && isCreationResumable(t, indexed) {
+		switch {
+		case t.UnavailableCount == 0 || !isCreationResumable(t, indexed):
+		case t.Leaves.CountSplits() == 0:
 			tableIDs = append(tableIDs, t.Info.Id)
+		case t.Info.Settings.GetRestoring() && pb.term.ProposedClusterVersion >= id.ClusterVersion6:
+			// No partition splits during a restore, so each leaf is created empty.
+			shapes = append(shapes, &wire.TableShape{TableId: t.Info.Id, Shape: t.Leaves.EncodeShape()})
 		}
 	}
 	slices.Sort(tableIDs)
-	return tableIDs
+	slices.SortFunc(shapes, func(a, b *wire.TableShape) int { return cmp.Compare(a.TableId, b.TableId) })
+	return tableIDs, shapes
 }
 
 func isCreationResumable(t *view.Table, list *view.IndexedList) (isResumable bool) {
@@ -46,16 +54,40 @@ func (rb *Rebuilder) resumeTableCreations() {
 		return
 	}
 	for _, tableID := range rb.list.IncompleteTables {
-		t := rb.tables.ByID[id.Table(tableID)]
-		if t == nil || t.Leaves.CountSplits() > 0 {
+		if t := rb.tables.ByID[id.Table(tableID)]; t != nil && t.Leaves.CountSplits() == 0 {
+			rb.recordUncreatedPartitions(t)
+		}
+	}
+	for _, listed := range rb.list.IncompleteSplitTables {
+		t := rb.tables.ByID[id.Table(listed.TableId)]
+		if t == nil || !t.Info.Settings.GetRestoring() {
 			continue
 		}
-		for _, p := range t.Partitions {
-			if (p.Task == nil || len(p.Task.InventoryResponses) == 0) &&
-				len(rb.nodes.ListQuarantineNodes(nil, p)) == 0 {
-				t.UncreatedIndexes = append(t.UncreatedIndexes, p.ID.GetIndex())
+		if leaves, err := layout.DecodeShape(t.Leaves.GetLayout(), listed.Shape); err == nil {
+			rb.adoptLeaves(t, leaves)
+			rb.recordUncreatedPartitions(t)
+		}
+	}
+}
+
+// adoptLeaves records the splits of leaves that no replica has proved.
+func (rb *Rebuilder) adoptLeaves(t *view.Table, leaves layout.Leaves) {
+	for index := range leaves.Iterate() {
+		if p := findCover(t, index); p != nil && p.ID.GetIndex() != index {
+			parent, _ := leaves.GetLayout().GetParent(index)
+			for _, leaf := range rb.tables.ReplaceByDescendants(p, &wire.ParentRecord{Partition: uint64(t.GetPartitionID(parent))}) {
+				rb.work.GetTask(leaf)
 			}
 		}
-		rb.tables.WriteTable(t)
 	}
+}
+
+func (rb *Rebuilder) recordUncreatedPartitions(t *view.Table) {
+	for _, p := range t.Partitions {
+		if (p.Task == nil || len(p.Task.InventoryResponses) == 0) && len(rb.nodes.ListQuarantineNodes(nil, p)) == 0 {
+			t.UncreatedIndexes = append(t.UncreatedIndexes, p.ID.GetIndex())
+		}
+	}
+	slices.Sort(t.UncreatedIndexes)
+	rb.tables.WriteTable(t)
 }

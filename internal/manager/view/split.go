@@ -110,8 +110,8 @@ func (p *Partition) FindCreation(m state.Member) (origin *wire.Split, isCreatabl
 	if origin = p.FindOrigin(); origin != nil {
 		return origin, slices.Contains(state.ListChildVoters(origin), m)
 	}
-	// A parent's record keeps the origin until both children have been finalized.
-	return nil, p.Number == id.InitialNumber && !p.Table.IsDiscovered
+	// A parent's record keeps the origin until both children have been finalized. No partition splits during a restore.
+	return nil, p.Number == id.InitialNumber && !p.Table.IsDiscovered || p.Table.Info.Settings.GetRestoring()
 }
 
 // WriteParent adds the record of a split partition to the open command.

@@ -43,8 +43,10 @@ type StoreList struct {
 	LatestRestores []*LatestRestore `protobuf:"bytes,20,rep,name=latest_restores,json=latestRestores,proto3" json:"latest_restores,omitempty"`
 	// The ServerCertificate.key_hash of the removed nodes, in ascending order. From cluster version 6 on.
 	RefusedKeyHashes []uint64 `protobuf:"fixed64,21,rep,packed,name=refused_key_hashes,json=refusedKeyHashes,proto3" json:"refused_key_hashes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As incomplete_tables, for the restored tables whose backups have splits. From cluster version 6 on.
+	IncompleteSplitTables []*TableShape `protobuf:"bytes,22,rep,name=incomplete_split_tables,json=incompleteSplitTables,proto3" json:"incomplete_split_tables,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoreList) Reset() {
@@ -154,6 +156,66 @@ func (x *StoreList) GetRefusedKeyHashes() []uint64 {
 	return nil
 }
 
+func (x *StoreList) GetIncompleteSplitTables() []*TableShape {
+	if x != nil {
+		return x.IncompleteSplitTables
+	}
+	return nil
+}
+
+type TableShape struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TableId uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The result of layout.Leaves.EncodeShape.
+	Shape         []byte `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableShape) Reset() {
+	*x = TableShape{}
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableShape) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableShape) ProtoMessage() {}
+
+func (x *TableShape) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableShape.ProtoReflect.Descriptor instead.
+func (*TableShape) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TableShape) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *TableShape) GetShape() []byte {
+	if x != nil {
+		return x.Shape
+	}
+	return nil
+}
+
 // ServerCertificate identifies the certificate that a node or a manager member uses, by 8 bytes of a SHA-256 each.
 type ServerCertificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -167,7 +229,7 @@ type ServerCertificate struct {
 
 func (x *ServerCertificate) Reset() {
 	*x = ServerCertificate{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +241,7 @@ func (x *ServerCertificate) String() string {
 func (*ServerCertificate) ProtoMessage() {}
 
 func (x *ServerCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +254,7 @@ func (x *ServerCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCertificate.ProtoReflect.Descriptor instead.
 func (*ServerCertificate) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ServerCertificate) GetNameHash() uint64 {
@@ -221,7 +283,7 @@ type LatestRestore struct {
 
 func (x *LatestRestore) Reset() {
 	*x = LatestRestore{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +295,7 @@ func (x *LatestRestore) String() string {
 func (*LatestRestore) ProtoMessage() {}
 
 func (x *LatestRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +308,7 @@ func (x *LatestRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatestRestore.ProtoReflect.Descriptor instead.
 func (*LatestRestore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LatestRestore) GetOriginalTableId() uint64 {
@@ -278,7 +340,7 @@ type StoreListVersion struct {
 
 func (x *StoreListVersion) Reset() {
 	*x = StoreListVersion{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +352,7 @@ func (x *StoreListVersion) String() string {
 func (*StoreListVersion) ProtoMessage() {}
 
 func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +365,7 @@ func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListVersion.ProtoReflect.Descriptor instead.
 func (*StoreListVersion) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreListVersion) GetGeneration() uint64 {
@@ -344,7 +406,7 @@ type ListedStore struct {
 
 func (x *ListedStore) Reset() {
 	*x = ListedStore{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +418,7 @@ func (x *ListedStore) String() string {
 func (*ListedStore) ProtoMessage() {}
 
 func (x *ListedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +431,7 @@ func (x *ListedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedStore.ProtoReflect.Descriptor instead.
 func (*ListedStore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListedStore) GetStoreId() uint64 {
@@ -395,7 +457,7 @@ type StoreSet struct {
 
 func (x *StoreSet) Reset() {
 	*x = StoreSet{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +469,7 @@ func (x *StoreSet) String() string {
 func (*StoreSet) ProtoMessage() {}
 
 func (x *StoreSet) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +482,7 @@ func (x *StoreSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSet.ProtoReflect.Descriptor instead.
 func (*StoreSet) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreSet) GetStoreIds() []uint64 {
@@ -442,7 +504,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +516,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +529,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForcedRecovery) GetPartition() uint64 {
@@ -503,7 +565,7 @@ type StoreListRecord struct {
 
 func (x *StoreListRecord) Reset() {
 	*x = StoreListRecord{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +577,7 @@ func (x *StoreListRecord) String() string {
 func (*StoreListRecord) ProtoMessage() {}
 
 func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +590,7 @@ func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListRecord.ProtoReflect.Descriptor instead.
 func (*StoreListRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreListRecord) GetPublished() *StoreList {
@@ -559,7 +621,7 @@ type MembershipReport struct {
 
 func (x *MembershipReport) Reset() {
 	*x = MembershipReport{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +633,7 @@ func (x *MembershipReport) String() string {
 func (*MembershipReport) ProtoMessage() {}
 
 func (x *MembershipReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +646,7 @@ func (x *MembershipReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReport.ProtoReflect.Descriptor instead.
 func (*MembershipReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MembershipReport) GetStoreList() *StoreList {
@@ -612,7 +674,7 @@ var File_keelson_wire_v1_store_list_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\n" +
-	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xda\x04\n" +
+	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xaf\x05\n" +
 	"\tStoreList\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
@@ -628,7 +690,12 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\x11incomplete_tables\x18\b \x03(\x04R\x10incompleteTables\x12C\n" +
 	"\x0emissing_stores\x18\t \x03(\v2\x1c.keelson.wire.v1.ListedStoreR\rmissingStores\x12G\n" +
 	"\x0flatest_restores\x18\x14 \x03(\v2\x1e.keelson.wire.v1.LatestRestoreR\x0elatestRestores\x12,\n" +
-	"\x12refused_key_hashes\x18\x15 \x03(\x06R\x10refusedKeyHashes\"K\n" +
+	"\x12refused_key_hashes\x18\x15 \x03(\x06R\x10refusedKeyHashes\x12S\n" +
+	"\x17incomplete_split_tables\x18\x16 \x03(\v2\x1b.keelson.wire.v1.TableShapeR\x15incompleteSplitTables\"=\n" +
+	"\n" +
+	"TableShape\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x14\n" +
+	"\x05shape\x18\x02 \x01(\fR\x05shape\"K\n" +
 	"\x11ServerCertificate\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\x06R\akeyHash\"`\n" +
@@ -673,35 +740,37 @@ func file_keelson_wire_v1_store_list_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_store_list_proto_rawDescData
 }
 
-var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_wire_v1_store_list_proto_goTypes = []any{
 	(*StoreList)(nil),         // 0: keelson.wire.v1.StoreList
-	(*ServerCertificate)(nil), // 1: keelson.wire.v1.ServerCertificate
-	(*LatestRestore)(nil),     // 2: keelson.wire.v1.LatestRestore
-	(*StoreListVersion)(nil),  // 3: keelson.wire.v1.StoreListVersion
-	(*ListedStore)(nil),       // 4: keelson.wire.v1.ListedStore
-	(*StoreSet)(nil),          // 5: keelson.wire.v1.StoreSet
-	(*ForcedRecovery)(nil),    // 6: keelson.wire.v1.ForcedRecovery
-	(*StoreListRecord)(nil),   // 7: keelson.wire.v1.StoreListRecord
-	(*MembershipReport)(nil),  // 8: keelson.wire.v1.MembershipReport
-	(*Table)(nil),             // 9: keelson.wire.v1.Table
+	(*TableShape)(nil),        // 1: keelson.wire.v1.TableShape
+	(*ServerCertificate)(nil), // 2: keelson.wire.v1.ServerCertificate
+	(*LatestRestore)(nil),     // 3: keelson.wire.v1.LatestRestore
+	(*StoreListVersion)(nil),  // 4: keelson.wire.v1.StoreListVersion
+	(*ListedStore)(nil),       // 5: keelson.wire.v1.ListedStore
+	(*StoreSet)(nil),          // 6: keelson.wire.v1.StoreSet
+	(*ForcedRecovery)(nil),    // 7: keelson.wire.v1.ForcedRecovery
+	(*StoreListRecord)(nil),   // 8: keelson.wire.v1.StoreListRecord
+	(*MembershipReport)(nil),  // 9: keelson.wire.v1.MembershipReport
+	(*Table)(nil),             // 10: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_store_list_proto_depIdxs = []int32{
-	3,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
-	4,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
-	5,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
-	9,  // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
-	6,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
-	4,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
-	2,  // 6: keelson.wire.v1.StoreList.latest_restores:type_name -> keelson.wire.v1.LatestRestore
-	0,  // 7: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
-	0,  // 8: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
-	0,  // 9: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
+	5,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
+	6,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
+	10, // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
+	7,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
+	5,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
+	3,  // 6: keelson.wire.v1.StoreList.latest_restores:type_name -> keelson.wire.v1.LatestRestore
+	1,  // 7: keelson.wire.v1.StoreList.incomplete_split_tables:type_name -> keelson.wire.v1.TableShape
+	0,  // 8: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
+	0,  // 9: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
+	0,  // 10: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_store_list_proto_init() }
@@ -716,7 +785,7 @@ func file_keelson_wire_v1_store_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_store_list_proto_rawDesc), len(file_keelson_wire_v1_store_list_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
