@@ -77,6 +77,11 @@ func (l *Leader) RaiseClusterVersion(version id.ClusterVersion) {
 	l.term.ProposeClusterVersion(version)
 }
 
+// ProposeFinalization commits version, which no directory has stored yet. Nothing uses it before RaiseClusterVersion.
+func (l *Leader) ProposeFinalization(version id.ClusterVersion) {
+	l.term.Commands.GetOpen().Message.ClusterVersion = uint32(version)
+}
+
 // SetMemberCertificates takes one element for each manager member, which is nil if its certificate is unknown.
 func (l *Leader) SetMemberCertificates(certificates []*wire.ServerCertificate) {
 	l.publisher.MemberCertificates = certificates

@@ -19,6 +19,7 @@ func (a application) Restore(group *wire.Group, snapshot []byte) error {
 	if len(snapshot) == 0 {
 		return nil
 	}
+	defer a.storeCommittedVersion()
 	return a.state.Restore(snapshot)
 }
 
@@ -35,6 +36,7 @@ func (a application) CaptureState() func() []byte {
 
 func (a application) Apply(command []byte) error {
 	a.hasNewInput = true
+	defer a.storeCommittedVersion()
 	return a.state.Apply(command)
 }
 

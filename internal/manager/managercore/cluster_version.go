@@ -11,15 +11,15 @@ import (
 // maxNamedServerCount bounds the servers that an error names.
 const maxNamedServerCount = 10
 
-// finalizeUpgrade raises the version of this member's directory, once every running server and a quorum of each
-// partition support it. Every message then spreads it, and the Leader commits it. A server that is down is refused later
-// if it runs an earlier release.
+// finalizeUpgrade commits the newest version, once every running server and a quorum of each partition support it. Each
+// member then stores it in its directory, and every message spreads it. A server that is down is refused later if it runs an
+// earlier release.
 func (m *Member) finalizeUpgrade() (adminResult, error) {
 	const version = id.NewestClusterVersion
 	if m.state.GetClusterVersion() >= version {
 		return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: uint32(version)}, nil
 	}
-	if m.consensus.GetClusterVersion() < version {
+	if m.consensus.GetClusterVersion() < version && !m.term.hasProposedVersion {
 		names, isKnown := m.term.leader.ListNodesBelow(version)
 		if !isKnown {
 			return nil, fmt.Errorf("%w: the manager leader has not heard from every running node yet", consensus.ErrInProgress)
@@ -33,10 +33,22 @@ func (m *Member) finalizeUpgrade() (adminResult, error) {
 			return nil, fmt.Errorf("a partition's quorum needs nodes that are down and not known to support cluster version %d: %d, including %q; "+
 				"start them with the new release, or remove them", version, len(names), names[:min(len(names), maxNamedServerCount)])
 		}
-		m.consensus.RaiseClusterVersion(version)
+		m.term.hasProposedVersion = true
+		m.term.leader.ProposeFinalization(version)
+	}
+	return nil, fmt.Errorf("%w: cluster version %d is not committed yet", consensus.ErrInProgress, version)
+}
+
+// storeCommittedVersion follows each change of the state, and precedes any use of the formats that it permits.
+func (m *Member) storeCommittedVersion() {
+	// m.consensus is nil while New restores the checkpoint.
+	if m.consensus == nil || m.state.GetClusterVersion() <= m.consensus.GetClusterVersion() {
+		return
+	}
+	m.consensus.RaiseClusterVersion(m.state.GetClusterVersion())
+	if m.term != nil {
 		for _, node := range m.getNodes().sorted {
 			m.announceLeader(node)
 		}
 	}
-	return nil, fmt.Errorf("%w: cluster version %d is not committed yet", consensus.ErrInProgress, version)
 }

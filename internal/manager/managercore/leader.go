@@ -49,6 +49,8 @@ type leadership struct {
 	proxies map[uint64]proxyRoute
 	// paddedUntil holds the time until which the next direct heartbeat response to a node is padded.
 	paddedUntil map[id.Node]time.Duration
+	// hasProposedVersion is true once the term has proposed the finalization of an upgrade.
+	hasProposedVersion bool
 }
 
 func (m *Member) startLeading(number uint64) {

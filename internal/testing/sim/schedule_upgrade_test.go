@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func (s *script) requireClusterVersion(expected id.ClusterVersion) {
+	for _, m := range s.managers {
+		if actual := m.versions.GetClusterVersion(); actual != expected {
+			s.reportViolation("%s has stored cluster version %d, expected %d", m.name, actual, expected)
+		}
+	}
+	for _, n := range s.nodes {
+		if actual := n.core.GetClusterVersion(); actual != expected {
+			s.reportViolation("%s has stored cluster version %d, expected %d", n.name, actual, expected)
+		}
+	}
+}
+
+// The leader fails after it has handled the call, and none of its messages arrives.
+func TestFinalizationThatNextLeaderLacksNeverTakesEffect(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.creationVersion, p.managerCount = id.ClusterVersion5, 3 }, func(s *script) {
+		s.runFor(3 * time.Second)
+		leader, call := s.findLeader(), &capturedMessage{}
+		finalize := func() { s.operator.callAdmin("FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{}, nil) }
+		s.dropMessages(call.captureMatch(func(_, to *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return to == leader.machine && control.GetAdminRequest().GetInvocation().GetMethod() == "FinalizeUpgrade"
+		}, true))
+		s.repeatUntil("the call reaches the leader", finalize, call.isCaptured)
+		s.dropMessages(func(from, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return from == leader.machine || control.GetAdminRequest() != nil
+		})
+		call.deliverControl()
+		s.runFor(100 * time.Millisecond)
+		leader.stopProcess(false)
+		s.runFor(time.Minute)
+		s.dropMessages()
+		leader.startMachine()
+		s.runFor(10 * time.Second)
+		s.requireClusterVersion(id.ClusterVersion5)
+		finalize()
+		s.runFor(5 * time.Second)
+		s.requireClusterVersion(id.NewestClusterVersion)
+	})
+}

@@ -1,0 +1,15 @@
+# An interrupted finalization took effect in the middle of a rollback
+
+**Found by** an independent test of upgrades. The leader died just after it had stored the new version. The status said "not finalized", and the operator rolled back.
+The member then returned, and raised the remaining nodes, which disconnected from the others.
+
+**Cause.** The leader's own directory was the commit point, and [every message spreads the version](../cluster-version.md).
+
+**Fix.** The leader first commits the version in the manager's log, and each member raises its directory when it applies that command. A later leader either has the
+command, and its status shows the version, or has replaced it for good. The field exists in every release, and nothing else uses the new formats before the commit.
+
+A separate record of the intent, which the next leader would complete, would need a field that earlier releases refuse.
+
+**Cost.** One more Raft round in a finalization.
+
+**Test.** `TestFinalizationThatNextLeaderLacksNeverTakesEffect`. The script that showed the bug waits for version 5, so it ran with that number changed to 6.
