@@ -1,7 +1,9 @@
 package store
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -37,6 +39,29 @@ func TestDeleteOnQuietShardFreesSpace(t *testing.T) {
 	shard.db.options.Sleep(maxDeleteDelay)
 	runCleanup(shard)
 	testutil.RequireValue(t, "the size of the files", shard.db.RebalanceMemory(), 0)
+}
+
+func TestRoutineDeletionOfManyBytesOnQuietShardFreesSpace(t *testing.T) {
+	for _, kind := range []keys.Kind{keys.KindChange, keys.KindSession} {
+		for rowCount, isFlushed := range map[uint32]bool{1: false, 2 * minFlushedDeletionBytes >> 10: true} {
+			shard, model, random := openQuietShard(t), newPartitionModel(0), rand.NewChaCha8([32]byte{})
+			prefix := slices.Clip(keys.AppendPartitionPrefix(nil, keys.MakeOwnArea(model.id, layout.New(testPartitionCount)), kind))
+			var puts, deletion partition.Batch
+			value := make([]byte, 1<<10)
+			for index := range rowCount {
+				_, _ = random.Read(value)
+				puts.Put(binary.BigEndian.AppendUint32(prefix, index), value)
+			}
+			shard.Apply(model.id, puts, model.recordBatch(puts))
+			shard.WriteBack()
+			testutil.RequireNoError(t, shard.db.Flush())
+			deletion.DeleteRange(prefix, binary.BigEndian.AppendUint32(prefix, rowCount))
+			shard.Apply(model.id, deletion, model.recordBatch(deletion))
+			shard.db.options.Sleep(maxDeleteDelay)
+			runCleanup(shard)
+			testutil.RequireValue(t, "whether the files are freed", shard.db.RebalanceMemory() == 0, isFlushed)
+		}
+	}
 }
 
 func TestDroppedPartitionsKeepNoMemory(t *testing.T) {

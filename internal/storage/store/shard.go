@@ -20,6 +20,10 @@ const memtableOverheadBytes = 512
 // maxRangeDeletionRecords is the size from which a range deletion freezes its memtable.
 const maxRangeDeletionRecords = 256
 
+// minFlushedDeletionBytes is the size of the stored rows from which a routine range deletion schedules a flush. The sessions
+// of a partition with few writes stay below it.
+const minFlushedDeletionBytes = 256 << 10
+
 // Shard implements partition.Store and partition.DamageLog for a set of partitions. The caller serializes all calls,
 // those of its caches included, and uses the same Shard for a partition at all times.
 type Shard struct {
@@ -87,6 +91,7 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 		case mutation.GetRange().IsEmpty():
 		case !mutation.GetRange().NeedsErasure():
 			table.deleteRange(mutation.GetRange())
+			table.deletesOlderRows = table.deletesOlderRows || s.hidesManyBytes(p, mutation.GetRange())
 		default:
 			// Only a small memtable gathers the purges of several entries.
 			needsFreeze = table.recordCount+len(table.deleted)+len(erased.ranges) > maxRangeDeletionRecords
@@ -113,6 +118,11 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 	}
 	s.updateCacheBudget()
 	s.cache.EnforceBudget()
+}
+
+// hidesManyBytes reports whether a routine deletion of keyRange is worth a flush. Frozen memtables may have any part of it.
+func (s *Shard) hidesManyBytes(p *partitionStore, keyRange keys.Range) bool {
+	return len(p.jobs) > 0 || s.db.engine.EstimateSize(p.id, keyRange) >= minFlushedDeletionBytes
 }
 
 func (p *partitionStore) writeRow(mutation partition.Mutation) {
