@@ -40,6 +40,8 @@ type Operation struct {
 	Retry              bool
 	// IsDeleteOnly admits the operation on a full disk.
 	IsDeleteOnly bool
+	// IsQuery means that the operation has no request ID and cannot change anything. It needs no write capacity and no record.
+	IsQuery bool
 }
 
 // HashBody returns the Operation.BodyHash of a request. The caller must normalize the table name first.
@@ -135,7 +137,9 @@ func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation
 		return false
 	}
 	checkCapacity := partition.Primary.CheckCapacity
-	if operation.IsDeleteOnly {
+	if operation.IsQuery {
+		checkCapacity = partition.Primary.CheckBarrierCapacity
+	} else if operation.IsDeleteOnly {
 		checkCapacity = partition.Primary.CheckDeleteCapacity
 	}
 	if code, message := checkCapacity(primary); code != wire.Code_CODE_OK {
@@ -232,7 +236,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 // RejectOperation answers an admitted operation with an error that depends on the partition's state. The error is logged if
 // another attempt of the operation may still arrive.
 func (s *Service) RejectOperation(primary partition.Primary, operation *Operation, result *wire.Response, respond partition.Responder) {
-	if operation.RequestID == "" && !operation.Retry {
+	if operation.IsQuery || operation.RequestID == "" && !operation.Retry {
 		primary.AddBarrier(func(succeeded bool) {
 			if !succeeded {
 				result = MakeError(wire.Code_CODE_NOT_PRIMARY, "")

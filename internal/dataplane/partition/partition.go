@@ -138,6 +138,8 @@ type Capacity interface {
 	CheckCapacity() (wire.Code, string)
 	// CheckDeleteCapacity is CheckCapacity for a write that only deletes, which may use the reserve of a full disk.
 	CheckDeleteCapacity() (wire.Code, string)
+	// CheckBarrierCapacity is CheckCapacity for a request that proposes nothing, but waits for the entries before it.
+	CheckBarrierCapacity() (wire.Code, string)
 	// IsAtMemoryLimit reports whether the unapplied entries of the partition or of its shard exceed their limit. It is the
 	// part of CheckCapacity that also applies to large results of admitted work.
 	IsAtMemoryLimit() bool

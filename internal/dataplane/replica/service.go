@@ -27,6 +27,8 @@ const (
 	maxAllowedSyncDuration = 400 * time.Millisecond
 )
 
+const stalledWritesMessage = "the partition's primary cannot write to a quorum"
+
 var _ partition.Primary = (*Primary)(nil)
 
 // GetID implements partition.Primary.
@@ -112,6 +114,14 @@ func (p *Primary) CheckCapacity() (wire.Code, string) { return p.checkWriteCapac
 // CheckDeleteCapacity implements partition.Primary.
 func (p *Primary) CheckDeleteCapacity() (wire.Code, string) { return p.checkWriteCapacity(true) }
 
+// CheckBarrierCapacity implements partition.Primary.
+func (p *Primary) CheckBarrierCapacity() (wire.Code, string) {
+	if p.areWritesStalled() {
+		return wire.Code_CODE_UNAVAILABLE, stalledWritesMessage
+	}
+	return wire.Code_CODE_OK, ""
+}
+
 func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 	h := p.host
 	diskState := h.environment.GetDiskState()
@@ -126,7 +136,7 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 		!p.hasQuorumWithSpace(isDeleteOnly):
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
-		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
+		return wire.Code_CODE_UNAVAILABLE, stalledWritesMessage
 	case diskState != partition.DiskReady || p.IsAtMemoryLimit() || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
 	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.credit == 0 && f.isLagging() }):

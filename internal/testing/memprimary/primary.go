@@ -142,6 +142,9 @@ func (p *Primary) ReadClock() clustertime.Reading {
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }
 
+// CheckBarrierCapacity implements partition.Primary.
+func (p *Primary) CheckBarrierCapacity() (wire.Code, string) { return wire.Code_CODE_OK, "" }
+
 // CheckDeleteCapacity implements partition.Primary.
 func (p *Primary) CheckDeleteCapacity() (wire.Code, string) { return p.Capacity, "" }
 

@@ -64,6 +64,7 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 		PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry,
 	}
 	added.isReadOnly = request.ReadOnly || body.ReadOnly
+	added.operation.IsQuery = added.isReadOnly && body.RequestId == ""
 	added.options = options
 	if body.RequestId != "" {
 		if err := limits.ValidateKey("request ID", body.RequestId); err != nil {

@@ -88,10 +88,6 @@ func (e *Engine) queueResidentStep(sender *dispatch.Worker, request *keelsonv1.S
 		respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
 		return
 	}
-	if code, message := run.instance.Partition.CheckCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
-		respond(kv.MakeError(code, message))
-		return
-	}
 	run.instance.calls.pushCall(&call{respond: respond, stepRequestID: requestID})
 }
 

@@ -214,11 +214,11 @@ func (t *task) hasValidReads(result *keelsonv1.TaskResult, evaluationTime id.Tim
 	return !t.reads.HasConflict() && !hasChanges(result) && len(result.Conditions) == 0
 }
 
-// refuseStep discards a result without a failure of the workflow. A client's call gets refusal. Other work stays queued,
-// and runs again after job.PollInterval, once there is space on the disk and in memory.
+// refuseStep discards a result without a failure of the workflow. A client's call gets refusal, and on a full disk so does
+// a Run function. Other work stays queued, and runs again after job.PollInterval, once there is space on the disk and in memory.
 func (t *task) refuseStep(refusal *partition.LoadError) {
 	w := t.instance
-	if t.isClientCall() {
+	if t.isClientCall() || t.call != nil && refusal.Code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 		w.calls.popCall().respond(kv.MakeError(refusal.Code, refusal.Message))
 		return
 	}
