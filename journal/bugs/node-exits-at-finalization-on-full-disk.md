@@ -10,6 +10,6 @@ other, and the loss of `incarnations` costs no data. Freeing a ballast file firs
 That uncovered a second exit. The conversion then closed an empty Pebble store, and Pebble's `Close` failed to write the end of its unused
 log. Those files are about to be deleted, so that error no longer counts.
 
-**What remains.** A file system that copies on write can refuse the overwrite too.
+A file system that copies on write can refuse the overwrite too. The node then [waits for space](node-exits-on-full-btrfs.md).
 
 **Test.** `TestFinalizationStopsNoNodeWithoutSpace`.

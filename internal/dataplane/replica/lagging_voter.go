@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -143,4 +144,12 @@ func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
 		members &^= quorum.Set(0).With(0)
 	}
 	return p.members.quorum.IsMetBy(members)
+}
+
+// isWaitingForSpace reports whether the writes of a serving primary have stalled because every quorum has a full disk. A seal
+// would end the term, and with it the reads, and its record would wait behind those writes.
+func (p *Primary) isWaitingForSpace() bool {
+	return p.isServing() && p.areWritesStalled() && !p.hasQuorumWithSpace(false) &&
+		(p.host.environment.GetDiskState() >= partition.DiskFull ||
+			slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.isDiskFull && !f.isLearner() }))
 }

@@ -99,6 +99,8 @@ type node struct {
 	syncSignal *tuning.Parker
 	// failure receives the first error that stops the node.
 	failure chan error
+	// stopSignal is closed once the process has been asked to stop.
+	stopSignal <-chan struct{}
 }
 
 // Run serves until ctx is cancelled, then hands the node's primaries over and returns. It must be the only job of its
@@ -117,6 +119,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("the data directory belongs to cluster %016x, but --cluster-id is %016x", stored, config.ClusterID)
 	}
 	n := newNode(config, directory)
+	n.stopSignal = ctx.Done()
 	if err := n.arena.ReserveAddresses(config.getStoreBytes()); err != nil {
 		return fmt.Errorf("reserve the store's part of --memory: %w", err)
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/restart"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
@@ -67,7 +69,10 @@ func openStore(directory string, common store.Options, options runengine.Options
 }
 
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {
-	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads}
+	options := wal.Options{
+		SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads, Ballast: d.space,
+		RetryWhileFull: d.retryWhileFull,
+	}
 	d.node.log, err = wal.Open(d.GetWALPath(), options, visit)
 	return d.node.log, err
 }
@@ -102,5 +107,33 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 // RaiseFormatVersion also ends the connections of servers that cannot read version.
 func (d *nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
 	d.node.mesh.RequireWireVersion(uint32(version))
-	return d.Directory.RaiseFormatVersion(version)
+	return d.retryWhileFull(func() error { return d.Directory.RaiseFormatVersion(version) })
+}
+
+func (d *nodeDirectory) JoinCluster(clusterID uint64, generation id.Generation) error {
+	return d.retryWhileFull(func() error { return d.Directory.JoinCluster(clusterID, generation) })
+}
+
+func (d *nodeDirectory) SaveIncarnations(incarnations []uint64, address string) error {
+	return d.retryWhileFull(func() error { return d.Directory.SaveIncarnations(incarnations, address) })
+}
+
+// retryWhileFull is for overwrites, which lack space only on a file system that copies on write. The manager's later
+// commands wait meanwhile, and the primaries keep serving.
+func (d *nodeDirectory) retryWhileFull(saveFile func() error) error {
+	const retryInterval = 100 * time.Millisecond
+	for attemptCount := 0; ; attemptCount++ {
+		err := saveFile()
+		if !medium.IsFull(err) {
+			return err
+		}
+		if attemptCount == 0 {
+			d.node.logger.Error("the disk is full; the node executes no command of the manager until it has space", "error", err)
+		}
+		select {
+		case <-d.node.stopSignal:
+			return err
+		case <-time.After(retryInterval):
+		}
+	}
 }

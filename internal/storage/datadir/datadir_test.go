@@ -191,7 +191,7 @@ func TestReserveIsHeldUntilDiskStopsFilling(t *testing.T) {
 		disk.availableBytes = step.availableMiB << 20
 		space, err := monitor.Check(step.usedMiB<<20, false)
 		testutil.RequireNoError(t, err)
-		if heldMiB := monitor.measureReserveFile() >> 20; heldMiB != step.heldMiB || space.Full != step.isFull || !space.AcceptsDeletes {
+		if heldMiB := monitor.measureFile(reserveName) >> 20; heldMiB != step.heldMiB || space.Full != step.isFull || !space.AcceptsDeletes {
 			t.Fatalf("%d MiB are held with %+v, expected %+v", heldMiB, space, step)
 		}
 	}

@@ -15,10 +15,9 @@ const (
 	maxReleaseBytes = 4 * reserveStepBytes
 )
 
-func (m *SpaceMonitor) getReservePath() string { return filepath.Join(m.directory, reserveName) }
-
-func (m *SpaceMonitor) measureReserveFile() uint64 {
-	if info, err := os.Stat(m.getReservePath()); err == nil {
+// measureFile returns 0 for a missing file.
+func (m *SpaceMonitor) measureFile(name string) uint64 {
+	if info, err := os.Stat(filepath.Join(m.directory, name)); err == nil {
 		return uint64(info.Size())
 	}
 	return 0
@@ -27,22 +26,28 @@ func (m *SpaceMonitor) measureReserveFile() uint64 {
 // computeHeldBytes returns the size that the reserve file, which has heldBytes, should have. A flush needs at most half
 // of the reserve and a merge a quarter, and both together no more than usedBytes.
 func (m *SpaceMonitor) computeHeldBytes(heldBytes, availableBytes, reserveBytes, usedBytes uint64) uint64 {
-	neededBytes := min(usedBytes, reserveBytes/4*3) / reserveStepBytes * reserveStepBytes
 	switch {
 	case m.full && availableBytes >= ballastFileSize && availableBytes+ballastFileSize < m.lastAvailableBytes:
 		return heldBytes // Whatever is filling the disk would take this space too.
 	case m.full:
 		return 0
-	case neededBytes < heldBytes && heldBytes < 2*neededBytes:
-		return heldBytes
 	default:
-		return max(neededBytes, heldBytes-min(heldBytes, maxReleaseBytes))
+		return computeNextSize(heldBytes, min(usedBytes, reserveBytes/4*3))
 	}
 }
 
-// resizeReserveFile returns the new size, which is 0 if targetBytes could not be allocated.
-func (m *SpaceMonitor) resizeReserveFile(heldBytes, targetBytes uint64) (uint64, error) {
-	path := m.getReservePath()
+// computeNextSize returns the size of a file that has heldBytes after its next step towards neededBytes.
+func computeNextSize(heldBytes, neededBytes uint64) uint64 {
+	neededBytes -= neededBytes % reserveStepBytes
+	if neededBytes < heldBytes && heldBytes < 2*neededBytes {
+		return heldBytes
+	}
+	return max(neededBytes, heldBytes-min(heldBytes, maxReleaseBytes))
+}
+
+// resizeFile returns the new size, which is 0 if targetBytes could not be allocated.
+func (m *SpaceMonitor) resizeFile(name string, heldBytes, targetBytes uint64) (uint64, error) {
+	path := filepath.Join(m.directory, name)
 	switch {
 	case targetBytes == heldBytes:
 		return heldBytes, nil

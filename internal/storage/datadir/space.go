@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/storage/medium"
@@ -40,8 +41,10 @@ type Space struct {
 
 // SpaceMonitor decides whether a disk is full, for lack of blocks, inodes or quota. It keeps ballast files while there
 // is space, and removes some when there is none, so that a node can fail over and restart after another program has
-// filled the disk. Only GetAvailableBytes is safe for concurrent use.
+// filled the disk. Its methods are safe for concurrent use.
 type SpaceMonitor struct {
+	// mutex serializes Check and TakeFile, so that no ballast file is changed after the WAL has taken it.
+	mutex                        sync.Mutex
 	directory                    string
 	measureUsage                 func(path string) (medium.Usage, error)
 	inodes                       *InodeReserve
@@ -67,7 +70,9 @@ func newSpaceMonitor(directory string, measureUsage func(path string) (medium.Us
 // Check measures the available space and creates or removes ballast. usedBytes bounds the output of a flush and a
 // merge. hasFailedAllocation means that the caller's latest write lacked space.
 func (m *SpaceMonitor) Check(usedBytes uint64, hasFailedAllocation bool) (Space, error) {
-	heldBytes := m.measureReserveFile()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	heldBytes := m.measureFile(reserveName)
 	usage, err := m.measureUsageWithQuota(heldBytes, usedBytes, hasFailedAllocation)
 	if err != nil {
 		return Space{}, fmt.Errorf("measure free space of %s: %w", m.directory, err)
@@ -76,7 +81,7 @@ func (m *SpaceMonitor) Check(usedBytes uint64, hasFailedAllocation bool) (Space,
 	freeBytes := usage.AvailableBytes + heldBytes
 	m.full = m.isBelowThreshold(usage, heldBytes, reserve)
 	targetBytes := m.computeHeldBytes(heldBytes, usage.AvailableBytes, reserve, usedBytes)
-	if heldBytes, err = m.resizeReserveFile(heldBytes, targetBytes); err != nil {
+	if heldBytes, err = m.resizeFile(reserveName, heldBytes, targetBytes); err != nil {
 		return Space{}, err
 	}
 	usage.AvailableBytes = freeBytes - heldBytes
@@ -87,6 +92,8 @@ func (m *SpaceMonitor) Check(usedBytes uint64, hasFailedAllocation bool) (Space,
 	case !m.hasBallast && !m.full && freeBytes >= reserve+ballastSize:
 		// A failure is harmless: the next call tries again.
 		m.hasBallast = m.createBallast() == nil
+	case m.hasBallast && !m.full:
+		err = m.resizeLogBallast(usage.AvailableBytes, reserve, usedBytes)
 	}
 	switch {
 	case usage.AvailableInodes < releasedInodeCount:
@@ -161,12 +168,14 @@ func (m *SpaceMonitor) GetAvailableBytes() int64 {
 	return int64(usage.AvailableBytes - min(usage.AvailableBytes, m.hiddenBytes.Load()))
 }
 
+func formatBallastName(index int) string { return fmt.Sprintf("%s-%d", ballastName, index) }
+
 func (m *SpaceMonitor) getBallastPath(index int) string {
-	return filepath.Join(m.directory, fmt.Sprintf("%s-%d", ballastName, index))
+	return filepath.Join(m.directory, formatBallastName(index))
 }
 
 // removeBallastFile frees one file. A running node gets only the first one. The others are for one restart each,
-// because a start writes to the WAL.
+// or for TakeFile.
 func (m *SpaceMonitor) removeBallastFile() error {
 	m.hasBallast = false
 	for index := range ballastFileCount {

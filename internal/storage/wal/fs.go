@@ -29,7 +29,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Allocate extends the file to size with zeroes and reserves its blocks, so that a write cannot lack space.
+	// Allocate extends the file to size with zeroes and reserves its blocks. A write can then lack space only on a
+	// file system that copies on write.
 	Allocate(size int64) error
 	Truncate(size int64) error
 	Sync() error

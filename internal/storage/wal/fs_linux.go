@@ -76,3 +76,21 @@ func getDirectAlignment(file *os.File) int {
 	}
 	return int(max(status.Dio_offset_align, status.Dio_mem_align))
 }
+
+// disableCopyOnWrite makes btrfs overwrite the files that are created in directory from now on, so that their allocated blocks
+// stay usable on a full disk. After a failure, a write on such a disk returns ErrDiskFull.
+func disableCopyOnWrite(directory string) {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL
+	var status unix.Statfs_t
+	if unix.Statfs(directory, &status) != nil || uint32(status.Type) != unix.BTRFS_SUPER_MAGIC {
+		return
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS); err == nil && flags&noCopyOnWriteFlag == 0 {
+		_ = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
+	}
+}

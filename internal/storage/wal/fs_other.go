@@ -13,3 +13,5 @@ func enableDirectIO(*os.File) bool { return false }
 func getDirectAlignment(*os.File) int { return PageSize }
 
 func (systemFS) IdentifyFile(string) (FileIdentity, error) { return FileIdentity{}, nil }
+
+func disableCopyOnWrite(string) {}

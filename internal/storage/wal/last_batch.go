@@ -17,7 +17,7 @@ const segmentCopyName = "segment-copy.new"
 func (s *segmentSet) rewriteLastBatch(reader *segmentReader, end id.Position) error {
 	previous := s.active
 	if err := classifyAllocationError(s.replaceWithCopy(reader, end)); errors.Is(err, ErrDiskFull) {
-		return reader.copyBatches(previous.file, reader.lastBatchStart, end)
+		return classifyAllocationError(reader.copyBatches(previous.file, reader.lastBatchStart, end))
 	} else if err != nil {
 		return err
 	}

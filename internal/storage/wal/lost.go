@@ -16,6 +16,7 @@ func CreateEmpty(directory string) error {
 	if err := s.fs.CreateDirectory(directory); err != nil {
 		return err
 	}
+	disableCopyOnWrite(directory)
 	file, _, err := s.fs.OpenFile(s.getPath(boundsName))
 	if err != nil {
 		return err

@@ -26,12 +26,13 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 	segments := &segmentSet{
 		fs:        cmp.Or[FS](options.FS, systemFS{}),
 		directory: directory,
+		ballast:   options.Ballast,
 		reads:     cmp.Or(options.Reads, &wait.StallDetector{}),
 		// The identity affects only checksums and file names, so it does not disturb the replay of a simulation.
 		identity:  identity(rand.Uint64()),
 		sizeLimit: int64(AlignUp(int(cmp.Or(options.SegmentSize, DefaultSegmentSize)))),
 	}
-	end, err := segments.recoverLog(visit)
+	end, err := segments.recoverLog(visit, options.RetryWhileFull)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.closeSegments())
 	}
@@ -46,6 +47,9 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 func (s *segmentSet) openFiles() error {
 	if err := s.fs.CreateDirectory(s.directory); err != nil {
 		return err
+	}
+	if _, isSystem := s.fs.(systemFS); isSystem {
+		disableCopyOnWrite(s.directory)
 	}
 	names, err := s.fs.ListDirectory(s.directory)
 	if err != nil {
@@ -93,7 +97,7 @@ func (s *segmentSet) openFiles() error {
 	return s.fs.SyncDirectory(s.directory)
 }
 
-func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.Position, err error) {
+func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error, retryWhileFull func(func() error) error) (end id.Position, err error) {
 	if err := s.openFiles(); err != nil || len(s.live) == 0 {
 		return 0, err
 	}
@@ -129,14 +133,17 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	} else if isInDoubt {
 		s.bounds.origin = max(s.bounds.origin, originCopy)
 	}
-	return end, s.prepareTail(&reader, end)
+	s.active = reader.segment
+	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
+	s.bounds.first = s.live[0].start
+	if retryWhileFull == nil {
+		return end, s.prepareTail(&reader, end)
+	}
+	return end, retryWhileFull(func() error { return s.prepareTail(&reader, end) })
 }
 
 // prepareTail makes the log durable up to end, and removes what follows. reader has replayed the newest segment.
 func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
-	s.active = reader.segment
-	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
-	s.bounds.first = s.live[0].start
 	if err := s.limitStampedRange(end); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type segment struct {
 	file   File
 	// The writer owns these sizes. Blocks below initializedSize have been written before.
 	allocatedSize, initializedSize int64
+	// ballastSize is 0 unless the file was ballast. It is then used up to that size, and is not recycled.
+	ballastSize int64
 	// isNameUnsynced belongs to the writer. isUnlinked and isRecycled describe a release that lacks its directory sync.
 	isNameUnsynced, isUnlinked, isRecycled bool
 }
@@ -57,6 +59,7 @@ type segmentSet struct {
 	identity  identity
 	sizeLimit int64
 	reads     *wait.StallDetector
+	ballast   Ballast
 	first     atomic.Uint64
 	// retiredEnd is the latest result of RetireSegments.
 	retiredEnd atomic.Uint64
@@ -64,7 +67,9 @@ type segmentSet struct {
 	writtenBytes atomic.Uint64
 	// active is the newest segment, or nil. The writer owns it.
 	active *segment
-	bounds boundsFile
+	// hasUnopenedBallast is true while a ballast file has the name of the next segment. The writer owns it.
+	hasUnopenedBallast bool
+	bounds             boundsFile
 
 	// releaseMutex serializes release.
 	releaseMutex sync.Mutex
@@ -96,14 +101,12 @@ func classifyOpenError(err error) error {
 
 func (s *segmentSet) syncDirectory() error { return classifyOpenError(s.fs.SyncDirectory(s.directory)) }
 
-// writeBatch writes and syncs a sealed batch. It changes no record if it returns ErrDiskFull.
+// writeBatch writes and syncs a sealed batch. After ErrDiskFull it must be called with the same batch: a file system that
+// copies on write may have stored a part of it, which is a torn tail until all its pages have been written and synced again.
 func (s *segmentSet) writeBatch(written batch) error {
 	start, size := written.start, written.format.getFileSize(len(written.data))
-	if s.active == nil || s.active.format != written.format || start > s.active.start && s.active.locatePage(start)+size > s.sizeLimit ||
-		s.isRetired(s.active.start) && !s.isRetired(start) {
-		if err := s.addSegment(start, written.format); err != nil {
-			return err
-		}
+	if err := s.reserveBatch(start, size, written.format); err != nil {
+		return err
 	}
 	active := s.active
 	// A segment's name is durable before it receives a record.
@@ -113,36 +116,53 @@ func (s *segmentSet) writeBatch(written batch) error {
 		}
 		active.isNameUnsynced = false
 	}
-	end := active.locatePage(start) + size
-	if end > active.allocatedSize {
-		step := min(max(active.allocatedSize/4&^(PageSize-1), minAllocationStep), maxAllocationStep)
-		newSize := max(end, min(end+step, s.sizeLimit))
-		err := classifyAllocationError(active.file.Allocate(newSize))
-		if errors.Is(err, ErrDiskFull) {
-			// The rest of the disk must remain usable for failovers.
-			err = classifyAllocationError(active.file.Allocate(end))
-			newSize = end
-		}
-		if err != nil {
-			return err
-		}
-		active.allocatedSize = newSize
-	}
 	if err := writePages(active.file, active, start, written.data); err != nil {
-		return classifyOpenError(err)
+		return classifyAllocationError(err)
 	}
 	s.writtenBytes.Add(uint64(size))
-	if end > active.initializedSize {
+	if end := active.locatePage(start) + size; end > active.initializedSize {
 		active.initializedSize = end
 		if fillerSize := min(fillSize, active.allocatedSize-end); size < fillThreshold && fillerSize > 0 {
-			if _, err := active.file.WriteAt(getZeroes()[:fillerSize], end); err != nil {
+			if _, err := active.file.WriteAt(getZeroes()[:fillerSize], end); err != nil && !medium.IsFull(err) {
 				return err
 			}
 			active.initializedSize += fillerSize
 			s.writtenBytes.Add(uint64(fillerSize))
 		}
 	}
-	return active.file.Sync()
+	return classifyAllocationError(active.file.Sync())
+}
+
+// allocateBatch gives the active segment the blocks for size bytes at start. A repetition after its success does nothing.
+func (s *segmentSet) allocateBatch(start id.Position, size int64, format segmentFormat) error {
+	if s.needsNewSegment(start, size, format) {
+		if err := s.addSegment(start, format); err != nil {
+			return err
+		}
+	}
+	active := s.active
+	end := active.locatePage(start) + size
+	if end <= active.allocatedSize {
+		return nil
+	}
+	step := min(max(active.allocatedSize/4&^(PageSize-1), minAllocationStep), maxAllocationStep)
+	newSize := max(end, min(end+step, s.sizeLimit))
+	err := classifyAllocationError(active.file.Allocate(newSize))
+	if errors.Is(err, ErrDiskFull) {
+		// The rest of the disk must remain usable for failovers.
+		err = classifyAllocationError(active.file.Allocate(end))
+		newSize = end
+	}
+	if err == nil {
+		active.allocatedSize = newSize
+	}
+	return err
+}
+
+func (s *segmentSet) needsNewSegment(start id.Position, size int64, format segmentFormat) bool {
+	active := s.active
+	return active == nil || active.format != format || s.isRetired(active.start) && !s.isRetired(start) ||
+		start > active.start && active.locatePage(start)+size > max(s.sizeLimit, active.ballastSize)
 }
 
 // addSegment makes a spare or a new file the active segment.
@@ -164,11 +184,15 @@ func (s *segmentSet) addSegment(start id.Position, format segmentFormat) error {
 	if err != nil {
 		return classifyAllocationError(err)
 	}
+	s.appendSegment(added)
+	return nil
+}
+
+func (s *segmentSet) appendSegment(added *segment) {
 	s.active, added.isNameUnsynced = added, true
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.live = append(s.live, added)
-	s.mutex.Unlock()
-	return nil
 }
 
 func (s *segmentSet) openSegment(start id.Position, name string, format segmentFormat) (*segment, error) {
@@ -220,7 +244,7 @@ func (s *segmentSet) releaseSegments(before id.Position) error {
 	for err == nil && s.first.Load() < uint64(kept.start) {
 		s.mutex.Lock()
 		oldest := s.live[0]
-		recycle := len(s.spares) < maxSpareSegments && !s.isRetired(oldest.start)
+		recycle := len(s.spares) < maxSpareSegments && !s.isRetired(oldest.start) && oldest.ballastSize == 0
 		s.mutex.Unlock()
 		err = s.releaseOldest(oldest, recycle)
 	}

@@ -40,7 +40,7 @@ const (
 var (
 	// ErrCorrupt means that synced data is damaged or missing.
 	ErrCorrupt = errors.New("WAL is corrupt")
-	// ErrDiskFull means that Sync could not allocate space or a file descriptor. The records stay buffered, and Sync can
+	// ErrDiskFull means that Sync lacked space or a file descriptor. The records stay buffered, and Sync can
 	// be retried.
 	ErrDiskFull = errors.New("disk is full")
 	// ErrOutOfRange means that a position was released or has not been appended.
@@ -63,6 +63,10 @@ type Options struct {
 	SegmentSize int64
 	// Reads, which may be nil, observes the disk reads of records.
 	Reads *wait.StallDetector
+	// Ballast, which may be nil, supplies segments on a full disk.
+	Ballast Ballast
+	// RetryWhileFull, which may be nil, runs the writes of Open. They can be repeated after a lack of space.
+	RetryWhileFull func(writeFiles func() error) error
 }
 
 // Log is an open write-ahead log. Its methods are safe for concurrent use.

@@ -41,7 +41,8 @@ type Disk struct {
 	syncDelay  time.Duration
 	capacity   int64
 	// isQuota means that statfs does not report capacity, and that a write beyond it fails with EDQUOT.
-	isQuota bool
+	isQuota           bool
+	refusesOverwrites bool
 	// failingSyncPattern matches the base name of the file whose next sync fails. It is empty if none does.
 	failingSyncPattern string
 	failedSyncCount    int
@@ -145,9 +146,15 @@ func (d *Disk) SetFull(isFull bool) { d.limitCapacity(isFull, false) }
 // SetQuotaExceeded is SetFull for a user's quota, which statfs does not report.
 func (d *Disk) SetQuotaExceeded(isExceeded bool) { d.limitCapacity(isExceeded, isExceeded) }
 
+// KeepFull is SetFull(true) beside another program that takes every freed block at once. With copiesOnWrite, an overwrite
+// lacks space too. SetFull ends it.
+func (d *Disk) KeepFull(copiesOnWrite bool) {
+	d.updateState(func() { d.capacity, d.refusesOverwrites = 0, copiesOnWrite })
+}
+
 func (d *Disk) limitCapacity(isFull, isQuota bool) {
 	d.updateState(func() {
-		d.capacity, d.isQuota = defaultCapacity, isQuota
+		d.capacity, d.isQuota, d.refusesOverwrites = defaultCapacity, isQuota, false
 		if isFull {
 			d.capacity = d.measureUsage()
 		}
@@ -171,7 +178,7 @@ func roundUpToPage(size int64) int64 { return (size + pageSize - 1) / pageSize *
 // hasSpaceLocked reports whether a file can grow from size to end.
 func (d *Disk) hasSpaceLocked(size, end int64) bool {
 	growth := roundUpToPage(end) - roundUpToPage(size)
-	return growth <= 0 || d.capacity == defaultCapacity || d.measureUsage()+growth <= d.capacity
+	return growth <= 0 && !d.refusesOverwrites || d.capacity == defaultCapacity || d.measureUsage()+growth <= d.capacity
 }
 
 // runModification waits while the disk is stalled, and then runs modify under the mutex.

@@ -20,6 +20,8 @@ const sectorSize = 512
 type Disk struct {
 	// Full makes every allocation fail with ENOSPC.
 	Full bool
+	// CopiesOnWrite makes a Full disk refuse an overwrite too, after it has stored the first half of its pages.
+	CopiesOnWrite bool
 	// CopyCount is part of the identity of each file. Clone keeps it, so a caller raises it to simulate a copy of the files.
 	CopyCount uint64
 
@@ -223,10 +225,14 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	if f.disk.Full && int(offset)+len(data) > len(f.data) {
 		return 0, syscall.ENOSPC
 	}
+	var err error
+	if f.disk.Full && f.disk.CopiesOnWrite {
+		data, err = data[:len(data)/2&^(wal.PageSize-1)], syscall.ENOSPC
+	}
 	f.growTo(int(offset))
 	f.saveUndo(int(offset), len(data))
 	f.growTo(int(offset) + len(data))
-	return copy(f.data[offset:], data), nil
+	return copy(f.data[offset:], data), err
 }
 
 func (f *file) saveUndo(offset, length int) {
