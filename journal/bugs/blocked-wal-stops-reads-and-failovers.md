@@ -12,7 +12,7 @@ With one such disk and a crashed primary, the failover stayed at its seal.
 **Fix.**
 
 1. A WAL that cannot allocate a batch *renames* a ballast file to its next segment (`wal/ballast.go`), so the blocks are never free. It first takes `BALLAST-wal`, which grows with the data up to
-   a quarter of the reserve: 256 MiB on disks from 16 GiB on. Then it takes the four files of 2 MiB. Recovery needs no new rule, so earlier releases read such a log.
+   a quarter of the reserve: 256 MiB on disks from 16 GiB on. At most 192 MiB of records wait for a sync. Then it takes the four files of 2 MiB. Recovery needs no new rule, so earlier releases read such a log.
 2. A serving primary reports no stall of writes while each quorum has a full or silent member and some voter is full (`isWaitingForSpace`). It probes its quorum instead, and reports a stall of that.
    No follower counts as caught up meanwhile, so no planned move or split seals it either.
 

@@ -113,7 +113,10 @@ func TestFailoverWithFullLaggingVoter(t *testing.T) {
 }
 
 func TestFailoverWithSlowLaggingVoter(t *testing.T) {
-	c := newClusterWithLaggingVoter(t, 100)
+	runWithLaggingVoter(t, 100, testFailoverWithSlowLaggingVoter)
+}
+
+func testFailoverWithSlowLaggingVoter(t *testing.T, c *testCluster) {
 	slow := c.nodes[2]
 	c.sealReplicas(initialVoters)
 	slow.isSyncBlocked = true
@@ -128,7 +131,42 @@ func TestFailoverWithSlowLaggingVoter(t *testing.T) {
 	slow.isSyncBlocked = false
 	c.advanceTime(5 * time.Second)
 	c.requireSameData(1, 2)
-	testutil.RequireValue(t, "the count of started copies", slow.host.GetStatistics().CopiesStarted, 0)
+	slow.requireResets(1)
+}
+
+func TestFastLaggingVoterDoesNotCopyAtVersion4(t *testing.T) {
+	c := newClusterWithLaggingVoter(t, 100)
+	c.version = id.ClusterVersion4
+	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+	c.advanceTime(5 * time.Second)
+	c.requireSameData(1, 2)
+	c.nodes[2].requireResets(0)
+}
+
+// Node 1 returns behind the retained log just after the disk of node 2 has filled, and its copy does not end.
+func TestFullVoterBesideCopyingOneCanSucceedPrimary(t *testing.T) {
+	c := newTestCluster(t)
+	copying, full, value := c.nodes[1], c.nodes[2], strings.Repeat("v", maxAppendBytes)
+	copying.isCutOff, copying.isCopyFlushBlocked, copying.isCheckpointBlocked = true, true, true
+	for range 4 {
+		c.requireOutcome(c.putValue(0, "a", value), outcomeSucceeded)
+	}
+	c.nodes[0].runCheckpoint(true)
+	copying.isCutOff = false
+	c.advanceTime(2 * time.Second)
+	testutil.RequireValue(t, "whether node 1 is copying", copying.getReplica().data.IsCopying(), true)
+	full.diskState = partition.DiskFull
+	c.putValue(0, "b", "1")
+	for range 4 {
+		c.advanceTime(time.Second)
+		if code, _ := c.nodes[0].getPrimary().CheckCapacity(); code == wire.Code_CODE_OK {
+			c.putValue(0, "b", value)
+		}
+	}
+	c.nodes[0].isCutOff = true
+	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
+	c.advanceTime(5 * time.Second)
+	testutil.RequireNoError(t, full.checkServing())
 }
 
 func TestSlowSyncOfNeededVoterIsNoStall(t *testing.T) {

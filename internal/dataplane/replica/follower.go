@@ -69,6 +69,8 @@ type follower struct {
 	inflightBytes int
 	// catchUpBytes is the part of that window beyond minCatchUpWindowBytes.
 	catchUpBytes int
+	// catchUpRate is the bytes in flight divided by the seconds of their delay, when that window was last full, or 0.
+	catchUpRate float64
 	// isLoading is true while entries for the follower are read from the WAL.
 	isLoading bool
 	// credit is the size of the new entries that the follower allows while it lags by more than Config.MaxLagBytes.
@@ -179,6 +181,9 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 		f.state = followerReplicating
 		f.probeInterval, f.awaitedIndex = 0, 0
 		f.next = f.match + 1
+	}
+	if f.inflightBytes >= minCatchUpWindowBytes && f.inflight[0].lastIndex <= f.match {
+		f.catchUpRate = float64(f.inflightBytes) / max(h.now-f.inflight[0].sendTime, time.Millisecond).Seconds()
 	}
 	count := 0
 	for ; count < len(f.inflight) && f.inflight[count].lastIndex <= f.match; count++ {

@@ -14,7 +14,7 @@ import (
 
 // A voter can lag by more than its disk takes in time. A full one even gets no entries while a quorum has space. If the
 // quorum needs it later, it takes the missed entries only if they are few and fit. Otherwise it votes from the stable index
-// on, and catches up afterwards: by backfill.go, or at cluster version 4 by a copy, which only a full voter is worth.
+// on, and catches up afterwards: by backfill.go, or at cluster version 4 by a copy, which only a full or very slow voter is worth.
 
 // catchUpChunkCount makes the missed entries of a shard's replicas 2 MiB, which even a slow disk syncs in about a second.
 const catchUpChunkCount = 8
@@ -22,6 +22,9 @@ const catchUpChunkCount = 8
 // fullVoterCatchUpTimeout is the time without a commit for which a full voter takes missed entries that fit. It could not
 // fill a gap, and their deletes may free its space.
 const fullVoterCatchUpTimeout = 3 * time.Second
+
+// maxCatchUpDuration is the expected time for the missed entries from which a voter copies instead, at cluster version 4.
+const maxCatchUpDuration = 10 * time.Second
 
 // getSpareBytes returns the value of PeerMessage.SpareBytes, which is 0 unless the disk is full.
 func (h *Host) getSpareBytes() uint64 {
@@ -83,8 +86,12 @@ func (f *follower) keepsLag() bool {
 func (f *follower) exceedsLagLimit(minBytes uint64) bool {
 	r := f.primary.replica
 	isWaiting := f.isDiskFull && r.host.now < f.primary.writeWaitStart+fullVoterCatchUpTimeout
-	return f.next <= r.stable && r.host.canSkipEntries() && !f.isLearner() && !isWaiting &&
-		max(r.log.EstimateBytes(f.next, r.stable), minBytes) > r.host.getCatchUpLimit()
+	if f.next > r.stable || f.isLearner() || isWaiting {
+		return false
+	}
+	missedBytes := max(r.log.EstimateBytes(f.next, r.stable), minBytes)
+	return missedBytes > r.host.getCatchUpLimit() &&
+		(r.host.canSkipEntries() || f.catchUpRate != 0 && float64(missedBytes) > f.catchUpRate*maxCatchUpDuration.Seconds())
 }
 
 func (h *Host) getCatchUpLimit() uint64 {
@@ -135,10 +142,12 @@ func (f *fetch) exceedsSpace(entries []*wire.Entry, commit id.Index) bool {
 	return f.excessBytes > r.host.getExcessLimit()
 }
 
-// hasQuorumWithSpace reports whether a quorum exists without the members that are full or unresponsive.
+// hasQuorumWithSpace reports whether a quorum exists without the members that are full, copying or unresponsive. Writes that
+// only a copying voter had taken beside the primary would leave no successor until that copy has ended.
 func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
 	members := p.members.selectMembers(func(f *follower) bool {
-		return (!f.isDiskFull || isDeleteOnly && f.acceptsDeletes) && !p.host.hasExceededStallTimeout(f.waitStart)
+		hasSpace := !f.isDiskFull && (f.match == 0 || f.isConsistent()) || isDeleteOnly && f.acceptsDeletes
+		return hasSpace && !p.host.hasExceededStallTimeout(f.waitStart)
 	})
 	if !isDeleteOnly && p.host.environment.GetDiskState() >= partition.DiskFull {
 		members &^= quorum.Set(0).With(0)

@@ -37,6 +37,9 @@ type Limits struct {
 // minShardUnappliedBytes is the size of the largest write.
 const minShardUnappliedBytes = 4 << 20
 
+// maxBacklogBytes fits into the WAL's ballast on a disk of 16 GiB, with the records of many failovers.
+const maxBacklogBytes = 192 << 20
+
 // ComputeLimits returns the limits of a server.
 func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uint64, copyBytesPerSecond int64) Limits {
 	// Each chunk of a copy becomes an extent, so it is as large as the memory allows. With its last row, it still fits the
@@ -53,7 +56,7 @@ func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uin
 		CheckpointBytes: id.Position(min(retentionBytes/8, memoryBytes/2)) * id.Position(40+node%25) / 64,
 		// The logs' indexes get an eighth of the memory. Only a checkpoint shortens them, so the memory bounds its interval too.
 		MaxLogEntries:  int(memoryBytes / 8 / entrylog.IndexBytesPerEntry),
-		RetentionBytes: id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: memoryBytes / 16,
+		RetentionBytes: id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: min(memoryBytes/16, maxBacklogBytes),
 		ChunkBytes: int(min(chunkBytes, usualChunkBytes)), MaxChunkBytes: int(chunkBytes), CopyBytesPerSecond: copyBytesPerSecond,
 		LoadBytes: int(memoryBytes / 8), ShardUnappliedBytes: max(int(memoryBytes/8)/shardCount, minShardUnappliedBytes),
 	}

@@ -115,3 +115,22 @@ func FuzzOpen(fuzz *testing.F) {
 		}
 	})
 }
+
+// No recovery can do without a manifest: the run files of two stores with different rows are equal.
+func TestRunFilesDoNotDetermineRows(t *testing.T) {
+	f := newItemFixture(t, Tuning{}, 100, func(int) int { return 200 })
+	readRunFiles := func() (content string) {
+		for _, path := range f.disk.listDataPaths() {
+			content += path + string(f.disk.GetContent(path))
+		}
+		return content
+	}
+	previousContent := readRunFiles()
+	change := modelChange{model: f.model}
+	change.Deleted = change.Deleted.Add(keys.Range{Start: []byte(f.makeKey(10)), End: []byte(f.makeKey(12))})
+	f.commitChanges(change)
+	f.syncEngine()
+	testutil.RequireValue(t, "whether the run files are unchanged", readRunFiles() == previousContent, true)
+	f.restartEngine(true)
+	f.checkAllRows()
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -35,7 +36,16 @@ func TestNoNodeExitsOnFullDiskThatCopiesOnWrite(t *testing.T) {
 	store, voters := cluster.NewClient(), cluster.ListVoters(0)
 	data, full := dataset{"item", 1 << 20}, voters[2]
 	full.Disk.KeepFull(true)
+	// This put fits into the blocks that the WAL has allocated.
+	_, err := store.Put(newContext(t, primaryTimeout), "probe", "", nil)
+	testutil.RequireNoError(t, err)
 	data.writeItems(t, store)
+	cluster.WaitUntil(harness.RecoveryTimeout, "the node reports its full disk", func() error {
+		if value := readMetric(cluster, full, "keelson_disk_full"); value != 1 {
+			return fmt.Errorf("keelson_disk_full is %v", value)
+		}
+		return nil
+	})
 	cluster.Restart(full)
 	cluster.WaitForLogText(harness.RecoveryTimeout, full, "until it has space")
 	full.Disk.SetFull(false)
