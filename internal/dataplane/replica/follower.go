@@ -322,7 +322,7 @@ func (f *follower) isLogCaughtUp() bool {
 	p := f.primary
 	// A voter that an earlier term has left out is deleted on this status, so f must hold all entries of those terms.
 	return f.isReplicating() && !f.isInDoubt && f.match >= p.changeIndex &&
-		f.match+caughtUpEntryCount >= p.replica.commit && !p.isWaitingForSpace()
+		f.match+caughtUpEntryCount >= p.replica.commit && !isWaitingForSpace(p)
 }
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.

@@ -78,7 +78,7 @@ func (f *follower) isDispensable() bool {
 // keepsLag reports whether f keeps both its data and its lag.
 func (f *follower) keepsLag() bool {
 	p := f.primary
-	return f.isDiskFull && (p.hasQuorumWithSpace(false) || f.exceedsSpace(p.replica.stable, 0) && f.isDispensable())
+	return f.isDiskFull && (hasQuorumWithSpace(p, false) || f.exceedsSpace(p.replica.stable, 0) && f.isDispensable())
 }
 
 // exceedsLagLimit reports whether f is a voter that would take too long for the entries through the stable index. They
@@ -144,7 +144,7 @@ func (f *fetch) exceedsSpace(entries []*wire.Entry, commit id.Index) bool {
 
 // hasQuorumWithSpace reports whether a quorum exists without the members that are full, copying or unresponsive. Writes that
 // only a copying voter had taken beside the primary would leave no successor until that copy has ended.
-func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
+func hasQuorumWithSpace(p *Primary, isDeleteOnly bool) bool {
 	members := p.members.selectMembers(func(f *follower) bool {
 		hasSpace := !f.isDiskFull && (f.match == 0 || f.isConsistent()) || isDeleteOnly && f.acceptsDeletes
 		return hasSpace && !p.host.hasExceededStallTimeout(f.waitStart)
@@ -157,8 +157,8 @@ func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
 
 // isWaitingForSpace reports whether the writes of a serving primary have stalled because every quorum has a full disk. A seal
 // would end the term, and with it the reads, and its record would wait behind those writes.
-func (p *Primary) isWaitingForSpace() bool {
-	return p.isServing() && p.areWritesStalled() && !p.hasQuorumWithSpace(false) &&
+func isWaitingForSpace(p *Primary) bool {
+	return p.isServing() && p.areWritesStalled() && !hasQuorumWithSpace(p, false) &&
 		(p.host.environment.GetDiskState() >= partition.DiskFull ||
 			slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.isDiskFull && !f.isLearner() }))
 }

@@ -332,11 +332,11 @@ func (p *Primary) handleTick() {
 	if awaitsManager && h.now >= p.nextReadyResponse {
 		p.respondReady()
 	}
-	isWaitingForSpace := p.isWaitingForSpace()
-	if isWaitingForSpace {
+	lacksSpace := isWaitingForSpace(p)
+	if lacksSpace {
 		p.confirmation.probeQuorum()
 	}
-	if (p.areWritesStalled() && !isWaitingForSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse {
+	if (p.areWritesStalled() && !lacksSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse {
 		p.nextStallResponse = h.now + stallResponseInterval
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
 		p.widenQuorumProbe()

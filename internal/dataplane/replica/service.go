@@ -133,7 +133,7 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 	case diskState >= partition.DiskFull:
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disk of the partition's primary is full"
 	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.isDiskFull }) &&
-		!p.hasQuorumWithSpace(isDeleteOnly):
+		!hasQuorumWithSpace(p, isDeleteOnly):
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "too many of the partition's replicas have a full disk, are down or are copying"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, stalledWritesMessage
