@@ -38,8 +38,10 @@ const (
 	StorageDebt   Kind = "storage_debt"
 	StoreReplaced Kind = "store_replaced"
 	StuckHandler  Kind = "stuck_handler"
-	Upgrade       Kind = "upgrade"
-	ZoneSpread    Kind = "zone_spread"
+	// Unavailable is a partition that refuses all calls, or all writes.
+	Unavailable Kind = "unavailable"
+	Upgrade     Kind = "upgrade"
+	ZoneSpread  Kind = "zone_spread"
 
 	BusinessKeys    Kind = "business_keys"
 	EffectsStuck    Kind = "effects_stuck"
@@ -48,6 +50,7 @@ const (
 	NoWorker        Kind = "no_worker"
 	StepsStuck      Kind = "steps_stuck"
 	WorkflowsParked Kind = "workflows_parked"
+	WorkflowsPaused Kind = "workflows_paused"
 )
 
 const critical, warning, info = "critical", "warning", "info"
@@ -74,6 +77,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	StorageDebt:   {warning, "operations/runbooks.md#storage-is-behind"},
 	StoreReplaced: {warning, "operations/recovery.md#a-volume-was-not-mounted"},
 	StuckHandler:  {warning, "operations/runbooks.md#a-handler-is-stuck"},
+	Unavailable:   {critical, "operations/runbooks.md#a-partition-is-unavailable"},
 	Upgrade:       {info, "operations/upgrade.md#upgrade"},
 	ZoneSpread:    {warning, "operations/runbooks.md#one-zone-holds-a-quorum"},
 
@@ -84,6 +88,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	NoWorker:        {warning, "operations/runbooks.md#work-has-no-worker"},
 	StepsStuck:      {warning, "operations/runbooks.md#a-step-keeps-repeating"},
 	WorkflowsParked: {warning, "operations/runbooks.md#a-workflow-is-parked"},
+	WorkflowsPaused: {warning, "operations/runbooks.md#effects-are-not-delivered"},
 }
 
 // ListKinds returns all kinds in alphabetical order.
@@ -96,6 +101,9 @@ func (k Kind) MakeProblem(message string) *keelsonv1.Problem {
 	}
 	return &keelsonv1.Problem{Kind: string(k), Severity: descriptions[k].severity, Message: message, Runbook: "docs/" + descriptions[k].runbook}
 }
+
+// IsCritical reports whether found makes calls fail, or loses data.
+func IsCritical(found *keelsonv1.Problem) bool { return found.Severity == critical }
 
 // List collects problems.
 type List []*keelsonv1.Problem

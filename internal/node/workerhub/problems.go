@@ -90,6 +90,8 @@ func (p *problemTracker) describeProblems() map[problem.Kind][]string {
 			kind, subject = problem.EffectsStuck, "effects whose deliveries keep failing"
 		case stuck.Steps:
 			kind, subject = problem.StepsStuck, "steps that keep losing their workers or conflicting with writes"
+		case stuck.Paused:
+			kind, subject = problem.WorkflowsPaused, fmt.Sprintf("messages, timers or effects that wait for `keelson table resume-workflows %s`", key.table)
 		}
 		messages[kind] = append(messages[kind], fmt.Sprintf("Table %q has %s, in %d of this node's partitions.", key.table, subject, count))
 	}

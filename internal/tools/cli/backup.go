@@ -184,7 +184,7 @@ func newBackupRestoreCommand(connection *connectionFlags) *cobra.Command {
 		}
 		return s.printResult(response,
 			"Restored table %q as of %s, from backup %s of table %q. "+
-				"Its workflows are paused until `keelson table resume-workflows %[1]s`",
+				"Its workflows are paused until `keelson table resume-workflows %[1]s`, and it has no backup schedule or subscription",
 			response.Table, formatBackupTime(response.Backup), response.Backup.Id, response.Backup.Table)
 	})
 }

@@ -67,10 +67,14 @@ func (s *commandSession) checkFullyReplicated() (waitState, error) {
 func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.ListOperationsResponse) [][]any {
 	var warnings [][]any
 	for index, warning := range status.Warnings {
+		label := "Warning"
 		if index < len(status.Problems) {
 			warning += " See " + status.Problems[index].Runbook
+			if problem.IsCritical(status.Problems[index]) {
+				label = "Critical"
+			}
 		}
-		warnings = append(warnings, []any{"Warning", warning})
+		warnings = append(warnings, []any{label, warning})
 	}
 	if status.Generation == "" {
 		return warnings // The counts are unknown, not 0.

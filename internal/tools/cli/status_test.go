@@ -54,3 +54,11 @@ func TestStatusShowsTimeToFullRedundancyOnlyIfKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusTellsCriticalProblemsFromWarnings(t *testing.T) {
+	problems := problem.List{problem.Unavailable.MakeProblem("outage"), problem.Backup.MakeProblem("late")}
+	text := fmt.Sprint(formatStatus(problems.AppendTo(&keelsonv1.GetStatusResponse{}), nil))
+	if !strings.Contains(text, "Critical outage") || !strings.Contains(text, "Warning late") {
+		t.Errorf("the status is %q, expected one critical problem and one warning", text)
+	}
+}

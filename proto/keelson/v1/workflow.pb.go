@@ -665,8 +665,10 @@ type DescribeResponse struct {
 	// The list also ends after 1 MiB of inputs.
 	DeadLetters []*DeadLetter `protobuf:"bytes,17,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	// The requests whose reply steps have not committed. They are not counted as timers.
-	RequestCount  uint64         `protobuf:"varint,18,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	OpenRequests  []*OpenRequest `protobuf:"bytes,19,rep,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty"`
+	RequestCount uint64         `protobuf:"varint,18,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	OpenRequests []*OpenRequest `protobuf:"bytes,19,rep,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty"`
+	// The table's workflows are paused, so messages, timers, Run functions and effects wait.
+	Paused        bool `protobuf:"varint,20,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +834,13 @@ func (x *DescribeResponse) GetOpenRequests() []*OpenRequest {
 		return x.OpenRequests
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 // Reply describes the end of a request, apart from its output.
@@ -2343,7 +2352,7 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12/\n" +
-	"\x14after_dead_letter_id\x18\x04 \x01(\tR\x11afterDeadLetterId\"\xb3\x06\n" +
+	"\x14after_dead_letter_id\x18\x04 \x01(\tR\x11afterDeadLetterId\"\xcb\x06\n" +
 	"\x10DescribeResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12+\n" +
 	"\x11activation_number\x18\x02 \x01(\x04R\x10activationNumber\x12\x16\n" +
@@ -2368,7 +2377,8 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x11dead_letter_count\x18\x10 \x01(\x04R\x0fdeadLetterCount\x129\n" +
 	"\fdead_letters\x18\x11 \x03(\v2\x16.keelson.v1.DeadLetterR\vdeadLetters\x12#\n" +
 	"\rrequest_count\x18\x12 \x01(\x04R\frequestCount\x12<\n" +
-	"\ropen_requests\x18\x13 \x03(\v2\x17.keelson.v1.OpenRequestR\fopenRequests\"\x8a\x02\n" +
+	"\ropen_requests\x18\x13 \x03(\v2\x17.keelson.v1.OpenRequestR\fopenRequests\x12\x16\n" +
+	"\x06paused\x18\x14 \x01(\bR\x06paused\"\x8a\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.keelson.v1.ReplyStatusR\x06status\x12\x14\n" +

@@ -67,6 +67,9 @@ func (w *Instance) SaveControl(batch *partition.Batch, next record.Control) {
 	// No batch both adds and removes inbox messages.
 	w.inbox.removedCount += w.Control.CountMessages() - min(w.Control.CountMessages(), next.CountMessages())
 	w.Workflow.SaveControl(batch, next)
+	if w.Partition.IsPaused && (next.InboxTail != 0 || next.Resident) {
+		w.table.schedule.ReportPausedWork()
+	}
 }
 
 // proposeControl proposes a batch that changes only the control record and its indexes.

@@ -153,7 +153,7 @@ func (w *Instance) Describe() *keelsonv1.DescribeResponse {
 		Status: current.GetVisibleStatus(), ActivationNumber: state.ActivationNumber, StepCount: state.StepCount,
 		State: bytes.Clone(state.Data), Resident: current.Resident, InboxCount: current.CountMessagesWithoutReplies(),
 		TimerCount: uint64(current.CountTimers()), LastError: current.LastError, FailureCount: current.FailureCount,
-		DeadLetterCount: current.DeadLetterCount, RequestCount: uint64(current.CountOpenRequests()),
+		DeadLetterCount: current.DeadLetterCount, RequestCount: uint64(current.CountOpenRequests()), Paused: w.Partition.IsPaused,
 	}
 	if w.member != nil && (!w.member.IsRemoved() || w.step != nil) {
 		description.ActivationNumber, description.Worker = w.number, w.member.Worker.GetName()

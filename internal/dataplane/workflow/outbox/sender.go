@@ -197,6 +197,9 @@ func (s *Sender) VisitEntry(source *schedule.Queue, key record.OutboxKey, entry 
 
 // startOutbox takes nil for source and visitedEntry if the outbox is new.
 func (s *Sender) startOutbox(key record.OutboxKey, source *schedule.Queue, visitedEntry []byte) {
+	if s.records.IsPaused {
+		s.schedule.ReportPausedWork()
+	}
 	if s.outboxes[key] != nil || s.records.IsPaused {
 		return
 	}

@@ -114,6 +114,8 @@ type Schedule struct {
 	Workflows   Workflows
 	Outboxes    Outboxes
 	VisitMarker func(kind record.PoolKind, key []byte) (next []byte)
+	// ReportPausedWork follows each entry that waits because the table's workflows are paused.
+	ReportPausedWork func()
 	// IsConfirmationOverdue is true while a quorum takes too long to confirm the primary. No entry starts then.
 	IsConfirmationOverdue bool
 
@@ -208,6 +210,9 @@ func (s *Schedule) AddEntry(pool record.PoolKey, entry []byte) {
 
 // RewindQueue lowers the cursor of a queue to entry, and creates the queue if necessary. It retains entry.
 func (s *Schedule) RewindQueue(pool record.PoolKey, kind Kind, entry []byte) {
+	if s.records.IsPaused {
+		s.ReportPausedWork()
+	}
 	set := s.queues[pool]
 	if set[kind] != nil {
 		set[kind].LowerCursor(entry)

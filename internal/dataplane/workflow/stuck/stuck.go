@@ -29,6 +29,8 @@ const (
 	// Steps is a message or a Run function that keeps losing its worker or conflicting with writes. Its workflow stays in
 	// memory, so it has no marker and no scan.
 	Steps
+	// Paused is any pending work of a table whose workflows are paused. It has no marker, and lasts as long as the primary.
+	Paused
 	causeCount
 )
 

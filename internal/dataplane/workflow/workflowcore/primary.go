@@ -36,6 +36,7 @@ func (s *Service) newPrimaryState(primary partition.Primary) *primaryState {
 	}
 	p.Records.Observer, p.Outboxes.Requesters = state, p.Instances
 	p.Schedule.Workflows, p.Schedule.Outboxes, p.Schedule.VisitMarker = p.Instances, p.Outboxes, state.visitMarker
+	p.Schedule.ReportPausedWork = func() { p.Stuck.ReportCause(stuck.Paused, true) }
 	return state
 }
 

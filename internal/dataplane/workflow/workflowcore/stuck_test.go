@@ -185,3 +185,34 @@ func TestStuckListReadsNoHealthyWorkflow(t *testing.T) {
 	testutil.RequireValue(t, "the list", f.formatList(&keelsonv1.ListRequest{Stuck: true}), "")
 	testutil.RequireValue(t, "the reads of control records", counter.count, 0)
 }
+
+func TestPausedTableReportsPendingWork(t *testing.T) {
+	for name, addWork := range map[string]func(f *fixture) *reply{
+		"effect": func(f *fixture) *reply {
+			return f.runCall("a", &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "sink"}}})
+		},
+		"timer": func(f *fixture) *reply {
+			return f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("timer", time.Second)}})
+		},
+		"message": func(f *fixture) *reply { return f.submitRequest(makeSend("a", "message")) },
+		"resident": func(f *fixture) *reply {
+			return f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: residentType, Id: "resident"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			expectCount := f.trackReports(stuck.Paused)
+			f.addWorker(1, addResidentType)
+			f.changeSettings(&keelsonv1.TableSettings{WorkflowsPaused: true})
+			f.expectCode(f.runCall("a", makeState("1")), wire.Code_CODE_OK)
+			testutil.RequireValue(t, "whether the description says paused", f.describeWorkflow("a").Paused, true)
+			expectCount("without pending work", 0)
+			f.expectCode(addWork(f), wire.Code_CODE_OK)
+			expectCount("with pending work", 1)
+			f.changeSettings(&keelsonv1.TableSettings{WorkflowsPaused: true})
+			expectCount("under the next primary", 1)
+			f.changeSettings(nil)
+			expectCount("after the resumption", 0)
+		})
+	}
+}

@@ -679,7 +679,7 @@ function createProblemNotice({ kind = "", message = "", severity, runbook }) {
 function renderUnknownStatus(error) {
   const lacksLeader = /no manager leader|manager leader did not answer/.test(formatError(error));
   const problem = lacksLeader ? {
-    message: "There is no manager leader. Primaries keep serving, but nothing fails over.",
+    message: "There is no manager leader, so nothing fails over. Every partition whose primary or quorum is down refuses all calls, and their number is unknown.",
     runbook: "docs/operations/runbooks.md#the-manager-has-no-leader"
   } : { message: `The cluster's status cannot be read: ${formatError(error)}` };
   renderVerdict(lacksLeader ? "unavailable" : "absent", lacksLeader ? "No manager leader" : "No current data");
@@ -701,6 +701,8 @@ function renderStatus(status) {
   if (status.rebuildRequired) renderVerdict("unavailable", "Manager rebuild required");
   else if (!status.generation) renderVerdict("absent", "Not initialized");
   else if (status.partitionsWithoutPrimary) renderVerdict("unavailable", "Partitions unavailable");
+  else if (problems.some(({ kind }) => kind === "unavailable")) renderVerdict("unavailable", "Writes refused");
+  else if (problems.some(({ severity }) => severity === "critical")) renderVerdict("failing", "Critical problem");
   else if (status.partitionsUnderReplicated || status.nodesDown) renderVerdict("degraded", "Degraded");
   else if (problems.some((problem) => problem.severity !== "info")) renderVerdict("degraded", "Needs attention");
   else renderVerdict("healthy", "Healthy");
@@ -958,7 +960,7 @@ async function describeState(table, type, id) {
   return [
     createPropertyList({
       Key: createViewLink({ table, key: id }, id),
-      Status: formatEnum(description.status, "WORKFLOW_STATUS_"),
+      Status: formatEnum(description.status, "WORKFLOW_STATUS_") + (description.paused ? ", paused with its table" : ""),
       "Activation number": description.activationNumber,
       Worker: description.worker ?? "none",
       "Running method": description.runningMethod,
@@ -1120,7 +1122,8 @@ var HEALTH_LEVELS = [
   { label: "moving", severity: "moving" },
   { label: "under-replicated", severity: "degraded" },
   { label: "no primary", severity: "failing" },
-  { label: "no quorum", severity: "unavailable" }
+  { label: "no quorum", severity: "unavailable" },
+  { label: "read-only", severity: "failing" }
 ];
 var FIRST_UNHEALTHY_LEVEL = 3;
 var PartitionMap = class {

@@ -3,7 +3,7 @@ package main
 // These mutants remove the rules of table settings and of paused workflows.
 var _ = registerMutants([]mutant{
 	{name: "paused-workflow-runs-messages", focus: "settings", edits: []edit{{
-		activationPath + "instance.go", "w.Partition.IsPaused", "false",
+		activationPath + "instance.go", " || w.Partition.IsPaused", "",
 	}}},
 	{name: "paused-workflow-delivers-effects", focus: "settings", edits: []edit{{
 		outboxPath + "sender.go", " || s.records.IsPaused", "",

@@ -42,7 +42,9 @@ export function renderUnknownStatus(error: unknown): void {
   const lacksLeader = /no manager leader|manager leader did not answer/.test(formatError(error));
   const problem = lacksLeader
     ? {
-        message: "There is no manager leader. Primaries keep serving, but nothing fails over.",
+        message:
+          "There is no manager leader, so nothing fails over. " +
+          "Every partition whose primary or quorum is down refuses all calls, and their number is unknown.",
         runbook: "docs/operations/runbooks.md#the-manager-has-no-leader",
       }
     : { message: `The cluster's status cannot be read: ${formatError(error)}` };
@@ -70,6 +72,8 @@ export function renderStatus(status: admin.GetStatusResponseJson): void {
   if (status.rebuildRequired) renderVerdict("unavailable", "Manager rebuild required");
   else if (!status.generation) renderVerdict("absent", "Not initialized");
   else if (status.partitionsWithoutPrimary) renderVerdict("unavailable", "Partitions unavailable");
+  else if (problems.some(({ kind }) => kind === "unavailable")) renderVerdict("unavailable", "Writes refused");
+  else if (problems.some(({ severity }) => severity === "critical")) renderVerdict("failing", "Critical problem");
   else if (status.partitionsUnderReplicated || status.nodesDown) renderVerdict("degraded", "Degraded");
   else if (problems.some((problem) => problem.severity !== "info")) renderVerdict("degraded", "Needs attention");
   else renderVerdict("healthy", "Healthy");

@@ -8,7 +8,7 @@ const MAX_CELL_PIXELS = 36;
 const MAP_HEIGHT_PIXELS = 260;
 const MAX_LISTED_PARTITION_COUNT = 12;
 
-/** Indexed by the PartitionHealth value, which rises with the severity. */
+/** Indexed by the PartitionHealth value. A cell of several partitions shows the highest. */
 const HEALTH_LEVELS: { label: string; severity: Severity }[] = [
   { label: "unknown", severity: "absent" },
   { label: "healthy", severity: "healthy" },
@@ -16,6 +16,7 @@ const HEALTH_LEVELS: { label: string; severity: Severity }[] = [
   { label: "under-replicated", severity: "degraded" },
   { label: "no primary", severity: "failing" },
   { label: "no quorum", severity: "unavailable" },
+  { label: "read-only", severity: "failing" },
 ];
 const FIRST_UNHEALTHY_LEVEL = 3;
 

@@ -138,7 +138,8 @@ async function describeState(table: string, type: string, id: string): Promise<C
   return [
     createPropertyList({
       Key: createViewLink({ table, key: id }, id),
-      Status: formatEnum(description.status, "WORKFLOW_STATUS_"),
+      Status:
+        formatEnum(description.status, "WORKFLOW_STATUS_") + (description.paused ? ", paused with its table" : ""),
       "Activation number": description.activationNumber,
       Worker: description.worker ?? "none",
       "Running method": description.runningMethod,

@@ -228,6 +228,19 @@ testPage("100000 partitions on 1000 nodes", async (page, url) => {
   await waitForText(page, "#map-caption", "Partitions 0 to 99999.");
 });
 
+testPage("partitions that refuse writes", async (page, url) => {
+  const problems = [{ kind: "unavailable", severity: "critical", message: "1 partitions refuse writes." }];
+  const responses = {
+    GetStatus: { generation: "1", partitionsUnderReplicated: 1, problems },
+    GetPartitionMap: { health: Buffer.from([6]).toString("base64") },
+  };
+  for (const [method, json] of Object.entries(responses))
+    await page.route(`**/${method}`, (route) => route.fulfill({ json }));
+  await page.goto(url);
+  await waitForText(page, "#verdict", "Writes refused");
+  await waitForText(page, "#legend", "1 read-only");
+});
+
 testPage("the map of a split table names its leaves", async (page, url) => {
   const json = { health: Buffer.from([1, 3, 1]).toString("base64"), indexes: [2, 3, 1] };
   await page.route("**/GetPartitionMap", (route) => route.fulfill({ json }));

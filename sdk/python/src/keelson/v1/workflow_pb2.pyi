@@ -131,7 +131,7 @@ class DescribeRequest(_message.Message):
     def __init__(self, type: _Optional[str] = ..., id: _Optional[str] = ..., table: _Optional[str] = ..., after_dead_letter_id: _Optional[str] = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
-    __slots__ = ["activation_number", "dead_letter_count", "dead_letters", "failure_count", "inbox_count", "inbox_messages", "last_error", "open_requests", "outboxes", "request_count", "resident", "running_method", "state", "status", "step_count", "timer_count", "timers", "undelivered_effect_count", "worker"]
+    __slots__ = ["activation_number", "dead_letter_count", "dead_letters", "failure_count", "inbox_count", "inbox_messages", "last_error", "open_requests", "outboxes", "paused", "request_count", "resident", "running_method", "state", "status", "step_count", "timer_count", "timers", "undelivered_effect_count", "worker"]
     ACTIVATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     DEAD_LETTERS_FIELD_NUMBER: _ClassVar[int]
     DEAD_LETTER_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -141,6 +141,7 @@ class DescribeResponse(_message.Message):
     LAST_ERROR_FIELD_NUMBER: _ClassVar[int]
     OPEN_REQUESTS_FIELD_NUMBER: _ClassVar[int]
     OUTBOXES_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
     REQUEST_COUNT_FIELD_NUMBER: _ClassVar[int]
     RESIDENT_FIELD_NUMBER: _ClassVar[int]
     RUNNING_METHOD_FIELD_NUMBER: _ClassVar[int]
@@ -160,6 +161,7 @@ class DescribeResponse(_message.Message):
     last_error: str
     open_requests: _containers.RepeatedCompositeFieldContainer[OpenRequest]
     outboxes: _containers.RepeatedCompositeFieldContainer[OutboxSummary]
+    paused: bool
     request_count: int
     resident: bool
     running_method: str
@@ -170,7 +172,7 @@ class DescribeResponse(_message.Message):
     timers: _containers.RepeatedCompositeFieldContainer[PendingMessage]
     undelivered_effect_count: int
     worker: str
-    def __init__(self, status: _Optional[_Union[WorkflowStatus, str]] = ..., activation_number: _Optional[int] = ..., worker: _Optional[str] = ..., step_count: _Optional[int] = ..., state: _Optional[bytes] = ..., resident: bool = ..., inbox_count: _Optional[int] = ..., inbox_messages: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., timer_count: _Optional[int] = ..., timers: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., undelivered_effect_count: _Optional[int] = ..., outboxes: _Optional[_Iterable[_Union[OutboxSummary, _Mapping]]] = ..., last_error: _Optional[str] = ..., failure_count: _Optional[int] = ..., running_method: _Optional[str] = ..., dead_letter_count: _Optional[int] = ..., dead_letters: _Optional[_Iterable[_Union[DeadLetter, _Mapping]]] = ..., request_count: _Optional[int] = ..., open_requests: _Optional[_Iterable[_Union[OpenRequest, _Mapping]]] = ...) -> None: ...
+    def __init__(self, status: _Optional[_Union[WorkflowStatus, str]] = ..., activation_number: _Optional[int] = ..., worker: _Optional[str] = ..., step_count: _Optional[int] = ..., state: _Optional[bytes] = ..., resident: bool = ..., inbox_count: _Optional[int] = ..., inbox_messages: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., timer_count: _Optional[int] = ..., timers: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., undelivered_effect_count: _Optional[int] = ..., outboxes: _Optional[_Iterable[_Union[OutboxSummary, _Mapping]]] = ..., last_error: _Optional[str] = ..., failure_count: _Optional[int] = ..., running_method: _Optional[str] = ..., dead_letter_count: _Optional[int] = ..., dead_letters: _Optional[_Iterable[_Union[DeadLetter, _Mapping]]] = ..., request_count: _Optional[int] = ..., open_requests: _Optional[_Iterable[_Union[OpenRequest, _Mapping]]] = ..., paused: bool = ...) -> None: ...
 
 class GetHistoryRequest(_message.Message):
     __slots__ = ["id", "limit", "page_token", "reverse", "table", "type"]
