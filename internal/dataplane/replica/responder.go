@@ -63,6 +63,7 @@ func (s *responder) makeResponse(responseType wire.ResponseType, number id.Confi
 	if isStatus && r.data.IsCopying() {
 		response.IntactIndex = uint64(r.backfill.getIntactIndex())
 		response.CopiedBytes, response.TotalBytes = r.data.GetCopyProgress()
+		response.CopyFailureDuration = int64(r.data.GetCopyFailureDuration())
 	} else if isStatus || r.role == roleQuarantined {
 		response.TotalBytes = r.data.GetEstimatedBytes()
 	}

@@ -81,6 +81,14 @@ func (d *Data) GetCopyProgress() (copiedBytes, totalBytes uint64) {
 	return d.progress.CopiedBytes, d.copy.totalBytes
 }
 
+// GetCopyFailureDuration returns the time since the latest chunk that a copy has spent on requests without a result.
+func (d *Data) GetCopyFailureDuration() time.Duration {
+	if d.fetcher == nil {
+		return 0
+	}
+	return d.fetcher.failureDuration
+}
+
 // ImportChunk installs puts that come from a quarantined store. keyRange begins at GetCopyCursor.
 func (d *Data) ImportChunk(keyRange keys.Range, puts partition.Batch) {
 	d.advanceCopyCursor(keyRange.End)

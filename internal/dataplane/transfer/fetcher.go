@@ -60,6 +60,8 @@ type rangeFetcher struct {
 	cursor []byte
 	// idlePassCount is the number of passes since the last chunk.
 	idlePassCount int
+	// failureDuration is the time that those passes of a copy have taken.
+	failureDuration time.Duration
 	// deadline is the timeout of the attempt's request or chunk, or the time of the next request.
 	deadline time.Duration
 	// chunkBytes is the size of the next request.
@@ -84,6 +86,7 @@ type rangeFetcher struct {
 type fetchAttempt struct {
 	target              keys.Range
 	isCopy, isReadAhead bool
+	startTime           time.Duration
 	// successor is a read-ahead attempt that has not sent its request.
 	successor *fetchAttempt
 	// number is that of the configuration that listed the sources.
@@ -222,7 +225,7 @@ func (f *rangeFetcher) beginAttempt(target keys.Range, isCopy bool) {
 	}
 	f.attempt = &fetchAttempt{
 		target: target, isCopy: isCopy, number: d.log.GetConfiguration().Number, sources: sources, sourceCount: len(sources),
-		firstIndex: firstIndex, unavailableEnd: target.End,
+		firstIndex: firstIndex, unavailableEnd: target.End, startTime: d.host.now,
 	}
 	if isCopy || !f.loadOwnChunk() {
 		f.sendRequest()
@@ -360,6 +363,7 @@ func (f *rangeFetcher) skipRange() {
 		d.inheritDamage(skipped)
 	default:
 		f.endPass()
+		f.failureDuration += f.deadline - attempt.startTime
 	}
 	d.replica.ApplyCommitted()
 }
@@ -481,7 +485,7 @@ func (f *rangeFetcher) maybeInstallChunk() {
 		f.skipSource()
 		return
 	}
-	f.idlePassCount = 0
+	f.idlePassCount, f.failureDuration = 0, 0
 	delay := d.host.environment.ReserveCopyBandwidth(CopyReceived, measureChunk(chunk))
 	if attempt.isCopy {
 		f.resizeChunk(d.host.now - attempt.requestTime)

@@ -30,6 +30,7 @@ func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *w
 	}
 	attempt.successor = &fetchAttempt{
 		target: target, isCopy: true, isReadAhead: true, sources: attempt.sources[:1], firstIndex: attempt.firstIndex,
+		startTime: f.data.host.now,
 	}
 	if now := f.data.host.now; now >= f.nextApplyTime {
 		// The source has applied the announced index, so it refuses no request for that.

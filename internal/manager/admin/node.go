@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
@@ -148,12 +147,7 @@ func (nh *NodeHandler) explainDrainBlocker(p *view.Partition, n *view.Node) stri
 	if !p.HasQuorum(nh.nodes.IsReachable) {
 		return fmt.Sprintf("partition %s has no quorum: %s", p.GetName(), nh.nodes.DescribeVoters(p))
 	}
-	if replaced, needsCopy := nh.repairer.FindDeficit(p); needsCopy && !p.HasLearner() &&
-		nh.repairer.ChooseRepairTarget(p, replaced, math.MaxInt) == nil {
-		return fmt.Sprintf("partition %s has no node to move to: every other node holds one of its replicas, or is "+
-			"down, draining or full", p.GetName())
-	}
-	return ""
+	return nh.repairer.ExplainCopy(p)
 }
 
 func (nh *NodeHandler) handleUndrainNode(call *Call, request *keelsonv1.UndrainNodeRequest) {

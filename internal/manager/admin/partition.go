@@ -184,6 +184,9 @@ func (ph *PartitionHandler) ExplainHealth(p *view.Partition) (problem, remedy st
 func (ph *PartitionHandler) explainUnderReplication(p *view.Partition) (problem, remedy string) {
 	problem = fmt.Sprintf("%d of %d replicas are live: %s.", ph.nodes.CountWorking(p), p.Table.Info.ReplicaCount,
 		ph.nodes.DescribeVoters(p))
+	if obstacle := ph.repairer.ExplainCopy(p); obstacle != "" {
+		problem += " " + strings.ToUpper(obstacle[:1]) + obstacle[1:] + "."
+	}
 	switch replaced, needsCopy := ph.repairer.FindDeficit(p); {
 	case p.HasLearner():
 		return problem, fmt.Sprintf("A copy to %s is in progress.", ph.nodes.GetNode(p.Learner.Node).GetName())
@@ -200,7 +203,7 @@ func (ph *PartitionHandler) explainUnderReplication(p *view.Partition) (problem,
 		return problem, "A quarantined replica blocks the repair. Add a node, or see `keelson quarantine list` and " +
 			"delete it."
 	case ph.repairer.ChooseRepairTarget(p, replaced, math.MaxInt) == nil:
-		return problem, "Add or start a node: none can take another replica."
+		return problem, "Add or start a node, or free space: none can take another replica."
 	default:
 		return problem, "A copy is queued."
 	}

@@ -52,14 +52,32 @@ func (re *Reporter) addClusterProblems(problems *problem.List, status *keelsonv1
 			"Primaries have stalled on many nodes, so the cluster or its network is probably overloaded. "+
 				"At most %d are replaced at a time.", reconfigure.MaxWidespreadStallCount)
 	}
-	if status.CopiesQueued > 0 && status.CopiesActive == 0 {
+	re.addCopyProblems(problems, status)
+	re.addBusinessKeyProblem(problems)
+	re.addSpreadProblem(problems, problem.RackSpread, "rack", func(t *view.Table) int { return t.RackDependentCount })
+	re.addSpreadProblem(problems, problem.ZoneSpread, "zone", func(t *view.Table) int { return t.ZoneDependentCount })
+}
+
+// addCopyProblems gives one example of the copies that cannot start, and one of those that make no progress.
+func (re *Reporter) addCopyProblems(problems *problem.List, status *keelsonv1.GetStatusResponse) {
+	repairer := re.nodeHandler.repairer
+	switch obstacle := repairer.ExplainQueue(); {
+	case obstacle != "":
+		problems.Addf(problem.RepairBlocked, "%d partitions need a copy, and %s.%s", status.CopiesQueued, obstacle, re.nodeHandler.describeDrainedNodes())
+	case status.CopiesQueued > 0 && status.CopiesActive == 0:
 		problems.Addf(problem.RepairBlocked,
 			"%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.%s",
 			status.CopiesQueued, re.nodeHandler.describeDrainedNodes())
 	}
-	re.addBusinessKeyProblem(problems)
-	re.addSpreadProblem(problems, problem.RackSpread, "rack", func(t *view.Table) int { return t.RackDependentCount })
-	re.addSpreadProblem(problems, problem.ZoneSpread, "zone", func(t *view.Table) int { return t.ZoneDependentCount })
+	stalledCount, example := 0, ""
+	for _, p := range re.work.Active {
+		if stall := repairer.ExplainStall(p); stall != "" {
+			stalledCount, example = stalledCount+1, cmp.Or(example, stall)
+		}
+	}
+	if stalledCount > 0 {
+		problems.Addf(problem.RepairBlocked, "%d copies are stalled. For example, %s.", stalledCount, example)
+	}
 }
 
 // addSpreadProblem reports the partitions that depend on one failure domain. getCount returns a table's number of them.

@@ -44,8 +44,10 @@ type fakeCluster struct {
 
 	// The fields below inject faults.
 	holdsCommands, holdsCopies bool
-	dropsCommand               func(*fakeNode, *wire.ReplicaCommand) bool
-	dropsResponse              func(*fakeNode, *wire.ReplicaResponse) bool
+	// truncatesLogs makes each learner need a copy, as holdsCopies does.
+	truncatesLogs bool
+	dropsCommand  func(*fakeNode, *wire.ReplicaCommand) bool
+	dropsResponse func(*fakeNode, *wire.ReplicaResponse) bool
 
 	replicaCommands []*wire.ReplicaCommand
 	primaries       map[[2]uint64]*fakeNode

@@ -32,6 +32,7 @@ type fakeNode struct {
 	cutPeers          []*fakeNode
 	storeList         *wire.StoreList
 	dropsStoreLists   bool
+	getsNoChunk       bool
 	hasDamagedList    bool
 	quarantinedStores []*wire.QuarantinedStore
 
@@ -149,7 +150,7 @@ func (c *fakeCluster) runNodes() {
 
 func (c *fakeCluster) deliverMessage(sender *fakeNode, message memhost.Message) {
 	receiver := c.nodesByID[message.To]
-	isHeld := c.holdsCopies && message.Content.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST
+	isHeld := (c.holdsCopies || sender.getsNoChunk) && message.Content.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST
 	isCut := slices.Contains(sender.cutPeers, receiver) || slices.Contains(receiver.cutPeers, sender)
 	if receiver.isRunning() && !sender.isCutOff && !receiver.isCutOff && !isCut && !isHeld {
 		receiver.getHost().HandleMessage(sender.getIdentity(), message.Content)
@@ -172,7 +173,7 @@ func (c *fakeCluster) tickNodes() {
 // executeCommand truncates the log before a learner is added while copies are held, because a learner that gets the
 // whole log needs no copy.
 func (n *fakeNode) executeCommand(command *wire.ReplicaCommand) {
-	if n.cluster.holdsCopies && len(command.Learners) > 0 {
+	if (n.cluster.holdsCopies || n.cluster.truncatesLogs) && len(command.Learners) > 0 {
 		n.getHost().RunCheckpoint(true)
 	}
 	n.getHost().HandleCommand(command)

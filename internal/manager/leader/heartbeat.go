@@ -28,6 +28,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	n := l.nodes.GetNode(id.Node(heartbeat.NodeId))
 	l.restarts.TrackRestart(n, heartbeat)
 	l.registry.UpdateNode(n, heartbeat)
+	l.nodes.UpdateIncomingBytes(n)
 	l.registry.RaisePeerMarks(heartbeat.PeerMarks)
 	response.RepairRate = l.repairQueue.Backlog.BytesPerSecond
 	response.RequestedMarks = l.registry.DownStores

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
-	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -75,11 +74,6 @@ func (l *Leader) handleResponse(n *view.Node, p *view.Partition, response *wire.
 }
 
 func (l *Leader) handleInspection(p *view.Partition, sender state.Member, response *wire.ReplicaResponse) {
-	if sender == p.Learner && response.Type == wire.ResponseType_RESPONSE_TYPE_STATUS {
-		l.work.GetTask(p).Copy.ApplyResponse(l.term.Now, response)
-	}
-	if p.RepairPriority != 0 && response.Primary {
-		p.WeightClass = scheduler.ComputeWeightClass(response)
-	}
+	l.repairer.HandleInspection(p, sender, response)
 	l.calls.RecordInspection(p, sender, response)
 }

@@ -148,7 +148,7 @@ func TestRepairOfLostZoneLeavesDisksWritable(t *testing.T) {
 		}
 	}
 	for index := 2; index < len(disks); index++ {
-		c.requireReplicaCount(index, 226, 234)
+		c.requireReplicaCount(index, 225, 225)
 	}
 	c.startNodes(c.nodes[:2]...)
 	c.runWithDisks(2*time.Minute, disks, getOneByte)

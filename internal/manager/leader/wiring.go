@@ -53,7 +53,7 @@ func NewLeader(
 	l.handovers = scheduler.NewHandoverTracker(l.term, l.work, l.nodes)
 	l.splitter = split.NewSplitter(l.term, l.work, l.lists, l.nodes, l.tables, l.sender, l.reconfigurer)
 	l.planner = split.NewPlanner(l.term, l.nodes, l.tables, l.repairQueue, l.splitter)
-	l.parents = split.NewParentCollector(l.term, l.nodes, l.tables, l.sender, redundancy)
+	l.parents = split.NewParentCollector(l.term, l.nodes, l.tables, l.sender, redundancy, l.repairer)
 	l.resolver = recovery.NewSplitResolver(l.term, l.work, l.lists, l.nodes, l.tables, l.sender)
 	l.dropper = recovery.NewDropper(l.term, l.nodes, l.tables, l.sender, l.registry)
 	l.publisher = recovery.NewPublisher(l.term, l.work, l.lists, l.nodes, l.tables, l.registry, l.dropper)

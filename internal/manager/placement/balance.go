@@ -33,6 +33,8 @@ type Mover interface {
 	ListMovable(node *Node) iter.Seq2[id.Partition, []*Node]
 	// GetPrimaryZone returns the primary zone of the partition's table, or "".
 	GetPrimaryZone(partition id.Partition) string
+	// GetReplicaBytes returns the estimated size of one replica of the partition.
+	GetReplicaBytes(partition id.Partition) float64
 	// MoveReplica starts a move and updates the loads of the nodes.
 	MoveReplica(partition id.Partition, from, to *Node)
 	// MovePrimary starts a move and updates the loads of the nodes.
@@ -232,6 +234,9 @@ func (b *balancer) choosePartition(source, target *Node) (best id.Partition, fou
 	for partition, replicas := range b.mover.ListMovable(source) {
 		b.scanCount++
 		if !keepsSpread(replicas, source, target) {
+			continue
+		}
+		if !target.CanStartCopy(b.mover.GetReplicaBytes(partition)) {
 			continue
 		}
 		peerCount := 0

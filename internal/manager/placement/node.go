@@ -37,8 +37,10 @@ type Node struct {
 	CopyCount int
 	// StalledCopyCount is the part of CopyCount whose partitions have no quorum. Those copies cannot end, and take no slot.
 	StalledCopyCount int
-	PrimaryCount     int
-	PrimaryWeight    weight.Weight
+	// IncomingBytes is what those copies will add to the usage in the node's latest report.
+	IncomingBytes float64
+	PrimaryCount  int
+	PrimaryWeight weight.Weight
 
 	space
 	adoption
@@ -153,16 +155,15 @@ func (n *Node) getReplicaLoad() load { return load{n.replicaCount, n.getWeight()
 
 func compareReplicaLoads(a, b *Node) int { return a.getReplicaLoad().compareTo(b.getReplicaLoad()) }
 
-// ChooseTarget returns the node for a new replica of a partition that keeps its replicas on kept, or nil if there is
-// none now. It never trades spread or space for an inspected node with fewer than copyLimit copies. With math.MaxInt it
+// ChooseTarget returns the node for a new replica, of replicaBytes, of a partition that keeps its replicas on kept, or nil if
+// there is none now. It never trades spread or space for an inspected node with fewer than copyLimit copies. With math.MaxInt it
 // returns a node that can take the replica now or later.
-func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
+func ChooseTarget(nodes, kept, excluded []*Node, replicaBytes float64, copyLimit int) *Node {
 	var best *Node
 	bestDrawback := math.MaxInt
 	bestExcess := 0
 	for _, n := range nodes {
-		if !n.Eligible || slices.Contains(kept, n) || slices.Contains(excluded, n) ||
-			n.isFilledByOwnData() && copyLimit != math.MaxInt {
+		if !n.Eligible || slices.Contains(kept, n) || slices.Contains(excluded, n) || !n.CanHold(replicaBytes) {
 			continue
 		}
 		drawback := measureDrawback(kept, n)
@@ -170,7 +171,8 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 			best = nil
 			bestDrawback = drawback
 		}
-		if drawback > bestDrawback || n.CountActiveCopies() >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
+		if drawback > bestDrawback || n.CountActiveCopies() >= copyLimit ||
+			copyLimit != math.MaxInt && (n.IsUninspected || !n.CanStartCopy(replicaBytes)) {
 			continue
 		}
 		if best != nil && bestExcess == 0 && compareReplicaLoads(n, best) >= 0 {

@@ -57,6 +57,8 @@ func (l *layout) ListMovable(node *Node) iter.Seq2[id.Partition, []*Node] {
 
 func (l *layout) GetPrimaryZone(id.Partition) string { return "" }
 
+func (l *layout) GetReplicaBytes(id.Partition) float64 { return 0 }
+
 func (l *layout) MoveReplica(partition id.Partition, from, to *Node) {
 	index := int(partition.GetIndex())
 	replicas := l.partitions[index]
@@ -216,7 +218,7 @@ func TestRepairOfRackKeepsSpreadAndPeerLimit(t *testing.T) {
 	})
 	for index, replicas := range l.partitions {
 		if lost := slices.IndexFunc(replicas, func(n *Node) bool { return !n.Eligible }); lost >= 0 {
-			target := ChooseTarget(all, slices.Delete(slices.Clone(replicas), lost, lost+1), nil, len(l.partitions))
+			target := ChooseTarget(all, slices.Delete(slices.Clone(replicas), lost, lost+1), nil, 0, len(l.partitions))
 			l.MoveReplica(id.MakePartition(testTable, uint32(index)), replicas[lost], target)
 		}
 	}
@@ -232,15 +234,15 @@ func TestTargetWaitsForBusyRack(t *testing.T) {
 	l := newLayout(1)
 	l.addNodes(4, func(index int) int { return index % 3 })
 	kept, unusedRack := l.nodes[:2], l.nodes[2]
-	if target := ChooseTarget(l.nodes, kept, nil, 1); target != unusedRack {
+	if target := ChooseTarget(l.nodes, kept, nil, 0, 1); target != unusedRack {
 		t.Errorf("the target is %+v, expected the node in the unused rack", target)
 	}
 	unusedRack.CopyCount = 1
-	if target := ChooseTarget(l.nodes, kept, nil, 1); target != nil {
+	if target := ChooseTarget(l.nodes, kept, nil, 0, 1); target != nil {
 		t.Errorf("the target is %+v, expected none while the unused rack is busy", target)
 	}
 	unusedRack.Eligible = false
-	if target := ChooseTarget(l.nodes, kept, nil, 1); target != l.nodes[3] {
+	if target := ChooseTarget(l.nodes, kept, nil, 0, 1); target != l.nodes[3] {
 		t.Errorf("the target is %+v, expected the only eligible node", target)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	capacityTolerance = 0.05
 	// evictionDelay precedes each round of evictions. It lets a node delete the replicas of the last round, and merges end.
 	evictionDelay = 10 * time.Second
+	// maxFreeShare is the part of the free space that copies may take on a disk that other programs have filled.
+	maxFreeShare = 0.25
 	// maxEvictionMissCount bounds the partitions of one node for which one call searches a target in vain.
 	maxEvictionMissCount = 16
 )
@@ -55,7 +57,7 @@ func (n *Node) RecordSpace(totalBytes, freeBytes, dataBytes uint64) {
 	if n.usage <= lowWatermark {
 		n.evictionCount = 0
 	}
-	if n.usage <= highWatermark {
+	if !n.isAboveHighWatermark() {
 		n.evictionTime = 0
 	}
 }
@@ -82,10 +84,21 @@ func (n *Node) isAboveHighWatermark() bool { return n.usage > highWatermark }
 
 func (n *Node) isShortOfSpace() bool { return n.usageLimit > 0 && n.usage > n.usageLimit }
 
-// isFilledByOwnData is true for a node that even a repair avoids: the replicas of a lost zone would fill the other disks,
-// and stop all writes. On a disk that other programs have filled, a replica changes little.
-func (n *Node) isFilledByOwnData() bool {
-	return n.isAboveHighWatermark() && n.dataBytes > n.capacityBytes/2
+// CanHold reports whether n has room for a further replica of replicaBytes, without regard to its copies in progress.
+func (n *Node) CanHold(replicaBytes float64) bool { return n.CanHoldAfterDeletion(replicaBytes, 0) }
+
+// CanStartCopy is CanHold once the copies in progress are complete.
+func (n *Node) CanStartCopy(replicaBytes float64) bool {
+	return n.CanHold(n.IncomingBytes + replicaBytes)
+}
+
+// CanHoldAfterDeletion is CanHold without deletedBytes of the node's files. Even a repair stops at highWatermark: the replicas
+// of a lost zone would fill the other disks, and stop all writes. On a disk that other programs have filled, a small replica
+// changes little.
+func (n *Node) CanHoldAfterDeletion(replicaBytes, deletedBytes float64) bool {
+	usedBytes := n.usage*n.capacityBytes - deletedBytes
+	return n.capacityBytes == 0 || usedBytes+replicaBytes <= highWatermark*n.capacityBytes ||
+		n.dataBytes+replicaBytes <= n.capacityBytes/2 && replicaBytes <= maxFreeShare*(n.capacityBytes-usedBytes)
 }
 
 // EstimateReplicaBytes returns the mean size of the node's replicas.
@@ -143,7 +156,7 @@ func EvictReplicas(now time.Duration, nodes []*Node, mover Mover, copyLimit, mov
 			}
 			scanCount += len(candidates) / 8
 			kept := slices.DeleteFunc(slices.Clone(replicas), func(n *Node) bool { return n == source })
-			target := ChooseTarget(candidates, kept, nil, copyLimit)
+			target := ChooseTarget(candidates, kept, nil, mover.GetReplicaBytes(partition), copyLimit)
 			if target == nil || !keepsSpread(replicas, source, target) {
 				missCount++
 				continue

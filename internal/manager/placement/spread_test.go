@@ -70,7 +70,7 @@ func TestCrowdedReplicaHasBetterTarget(t *testing.T) {
 			continue
 		}
 		moved, kept := replicas[index], slices.Delete(slices.Clone(replicas), index, index+1)
-		target := ChooseTarget(l.nodes, kept, []*Node{moved}, math.MaxInt)
+		target := ChooseTarget(l.nodes, kept, []*Node{moved}, 0, math.MaxInt)
 		if target == nil || MeasureCrowding(kept, target, nil) >= MeasureCrowding(kept, moved, nil) {
 			t.Fatalf("seed %d: replica %d is crowded, but the target %+v is no better", seed, index, target)
 		}
@@ -113,7 +113,7 @@ func TestPartialZonesPutNoQuorumIntoOneRack(t *testing.T) {
 		}
 		l.placeTable(12, 3)
 		for index, replicas := range l.partitions {
-			repaired := []*Node{replicas[0], replicas[1], ChooseTarget(l.nodes, replicas[:2], replicas[2:], math.MaxInt)}
+			repaired := []*Node{replicas[0], replicas[1], ChooseTarget(l.nodes, replicas[:2], replicas[2:], 0, math.MaxInt)}
 			if countLargestRack(replicas) > 1 || countLargestRack(repaired) > 1 || MeasureTopology(l.nodes, false).FindCrowded(replicas) >= 0 {
 				t.Fatalf("zoneMask %06b: partition %d is crowded, or has two replicas in one rack before or after a repair", zoneMask, index)
 			}
@@ -143,4 +143,34 @@ func BenchmarkIdlePass(b *testing.B) {
 		runPass()
 	}
 	b.Logf("%d moves followed the creation", l.moveCount)
+}
+
+// BenchmarkRepairOfRack measures the check of all partitions for their spread, and the choice of a target for each replica of one rack.
+func BenchmarkRepairOfRack(b *testing.B) {
+	for _, zoneCount := range []int{1, 3} {
+		l := newLayout(1)
+		l.addZonedNodes(600, zoneCount, 24/zoneCount)
+		l.placeTable(40_000, 3)
+		for _, n := range l.nodes {
+			n.Eligible = !SharesRack(n, l.nodes[0])
+			n.RecordSpace(4<<40, 2<<40, 2<<40)
+		}
+		b.Run(fmt.Sprint("spread/zones=", zoneCount), func(b *testing.B) {
+			for b.Loop() {
+				topology := MeasureTopology(l.nodes, zoneCount > 1)
+				for _, replicas := range l.partitions {
+					topology.FindCrowded(replicas)
+				}
+			}
+		})
+		b.Run(fmt.Sprint("targets/zones=", zoneCount), func(b *testing.B) {
+			for b.Loop() {
+				for _, replicas := range l.partitions {
+					if kept := slices.DeleteFunc(slices.Clone(replicas), func(n *Node) bool { return !n.Eligible }); len(kept) < len(replicas) {
+						ChooseTarget(l.nodes, kept, nil, 20<<30, 4)
+					}
+				}
+			}
+		})
+	}
 }

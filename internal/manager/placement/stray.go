@@ -152,7 +152,8 @@ func (a *adopter) adoptStray(target *Node) bool {
 		for partition, replicas := range a.mover.ListMovable(anchor) {
 			a.scanCount++
 			for _, source := range replicas {
-				if slices.Contains(sources, source) && isStray(source, replicas) && keepsSpread(replicas, source, target) {
+				if slices.Contains(sources, source) && isStray(source, replicas) && keepsSpread(replicas, source, target) &&
+					target.CanStartCopy(a.mover.GetReplicaBytes(partition)) {
 					a.mover.MoveReplica(partition, source, target)
 					return true
 				}

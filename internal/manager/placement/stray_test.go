@@ -13,7 +13,7 @@ func (l *layout) removeNode() *Node {
 	l.nodes = slices.DeleteFunc(l.nodes, func(n *Node) bool { return n == lost })
 	for _, index := range slices.Clone(l.indexes[lost]) {
 		kept := slices.DeleteFunc(slices.Clone(l.partitions[index]), func(n *Node) bool { return n == lost })
-		l.MoveReplica(id.MakePartition(testTable, uint32(index)), lost, ChooseTarget(l.nodes, kept, nil, len(l.partitions)))
+		l.MoveReplica(id.MakePartition(testTable, uint32(index)), lost, ChooseTarget(l.nodes, kept, nil, 0, len(l.partitions)))
 		for _, n := range l.partitions[index] {
 			n.CopyCount = 0
 		}

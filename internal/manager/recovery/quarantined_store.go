@@ -70,7 +70,10 @@ func (co *StoreCollector) UpdateQuarantinedStores(n *view.Node, heartbeat *wire.
 		return !slices.Contains(heartbeat.QuarantinedStoreIds, store.StoreId)
 	})
 	for _, store := range n.QuarantinedStores {
-		if n.IsFull {
+		if n.IsFull || slices.ContainsFunc(store.Replicas, func(replica *wire.ReplicaResponse) bool {
+			return slices.ContainsFunc(co.listLeaves(id.Partition(replica.Partition)),
+				func(p *view.Partition) bool { return p.RepairPriority != 0 && co.repairer.IsBlockedByStores(p, n) })
+		}) {
 			store.FullTime = co.term.Now
 		}
 	}
@@ -140,7 +143,7 @@ type requirement struct {
 // makeRequirement asks for full redundancy, unless that needs the space of a store on n. All remaining voters then
 // suffice if they are a majority of the table's replicas, as for an obsolete replica that blocks a repair.
 func (co *StoreCollector) makeRequirement(p *view.Partition, n *view.Node, lacksSpace bool) requirement {
-	if lacksSpace && co.repairer.IsOnlyTarget(p, n) {
+	if lacksSpace && co.repairer.HasRoomWithoutStores(p, n) && co.repairer.IsOnlyTarget(p, n) {
 		return requirement{p, max(len(p.Voters), quorum.CountMajority(int(p.Table.Info.ReplicaCount)))}
 	}
 	return requirement{p, scheduler.CountFullRedundancy(p)}
@@ -209,7 +212,7 @@ func (co *StoreCollector) ListObsoleteStores(n *view.Node) (stores []uint64) {
 
 // RequestStoreEvidence asks for the statuses and verifications on which a later ListObsoleteStores rests.
 func (co *StoreCollector) RequestStoreEvidence(n *view.Node) {
-	if n.IsFull && len(n.QuarantinedStores) > 0 {
+	if slices.ContainsFunc(n.QuarantinedStores, func(store *view.QuarantinedStore) bool { return store.FullTime == co.term.Now }) {
 		co.requestRemovalOfVoters(n)
 	}
 	for _, store := range n.QuarantinedStores {

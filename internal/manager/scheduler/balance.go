@@ -68,11 +68,14 @@ func (bl *Balancer) BalanceCluster() {
 			overloaded = append(overloaded, &n.Node)
 		}
 	}
+	delayed := bl.repairer.failures.listDelayed(nil, bl.term.Now)
+	isDelayed := func(n *placement.Node) bool { return n.Eligible && slices.Contains(delayed, n) }
+	receivers := slices.DeleteFunc(slices.Clone(nodes), isDelayed)
 	copyLimit := (bl.term.Options.CopiesPerNode + 1) / 2
-	moveCount := placement.EvictReplicas(bl.term.Now, reachable, mover{bl}, copyLimit,
+	moveCount := placement.EvictReplicas(bl.term.Now, slices.DeleteFunc(reachable, isDelayed), evictionMover{mover{bl}}, copyLimit,
 		int(bl.repairQueue.rateController.credit))
-	moveCount += placement.AdoptStrays(nodes, mover{bl}, copyLimit, int(bl.repairQueue.rateController.credit))
-	moveCount += placement.BalanceReplicas(slices.Concat(nodes, overloaded), mover{bl}, copyLimit,
+	moveCount += placement.AdoptStrays(receivers, mover{bl}, copyLimit, int(bl.repairQueue.rateController.credit))
+	moveCount += placement.BalanceReplicas(slices.Concat(receivers, overloaded), mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit), bl.term.Random)
 	moveCount += bl.movePrimariesToZones()
 	moveCount += bl.balancePrimaries(nodes)
@@ -89,14 +92,30 @@ func isMovable(p *view.Partition) bool {
 type mover struct{ balancer *Balancer }
 
 func (m mover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*placement.Node] {
-	bl := m.balancer
+	return m.balancer.listPartitions(load, isMovable)
+}
+
+// evictionMover includes the partitions that wait for a better spread, which can last for ever.
+type evictionMover struct{ mover }
+
+func (m evictionMover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*placement.Node] {
+	return m.balancer.listPartitions(load, func(p *view.Partition) bool { return p.Task == nil && p.Health.IsSettled })
+}
+
+// canMovePrimaryTo includes the partitions that wait for a copy. It omits those with a voter that may just be restarting.
+func (bl *Balancer) canMovePrimaryTo(p *view.Partition, target id.Node) bool {
+	return isMovable(p) || p.Task == nil && p.RepairPriority != 0 && !p.Health.IsUnavailable() &&
+		slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m.Node == target && bl.nodes.IsWorking(p, m) })
+}
+
+func (bl *Balancer) listPartitions(load *placement.Node, matches func(*view.Partition) bool) iter.Seq2[id.Partition, []*placement.Node] {
 	return func(yield func(id.Partition, []*placement.Node) bool) {
 		partitions := bl.nodes.GetNode(load.ID).Partitions
 		var nodes []*placement.Node
 		start := bl.term.Random.IntN(max(len(partitions), 1))
 		for offset := range partitions {
 			p := partitions[(start+offset)%len(partitions)]
-			if !isMovable(p) {
+			if !matches(p) {
 				continue
 			}
 			nodes = bl.nodes.ListLoads(nodes[:0], p.Voters)
@@ -111,6 +130,10 @@ func (m mover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*plac
 
 func (m mover) GetPrimaryZone(partition id.Partition) string {
 	return m.balancer.tables.ByID[partition.GetTable()].GetPrimaryZone()
+}
+
+func (m mover) GetReplicaBytes(partition id.Partition) float64 {
+	return m.balancer.nodes.EstimateReplicaBytes(m.balancer.tables.FindPartition(partition))
 }
 
 func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
@@ -129,10 +152,5 @@ func (m mover) MovePrimary(partition id.Partition, to *placement.Node) {
 }
 
 func (bl *Balancer) RequestPrimaryMove(p *view.Partition, target id.Node) {
-	t := bl.work.GetTask(p)
-	t.MoveTarget = target
-	t.MoveDeadline = bl.term.Now + MoveTimeout
-	t.PollTime = view.Never
-	bl.tables.UpdateHealth(p)
-	bl.work.MarkDirty(p)
+	bl.repairer.requestPrimaryMove(p, target)
 }

@@ -78,12 +78,12 @@ func (mt *Maintainer) MaintainPartition(p *view.Partition) {
 	if t.FailureCount > 0 && mt.term.Now >= t.FailureTime+reconfigure.FailureMemory {
 		t.FailureCount = 0
 		t.FailedPrimaries = nil
-		t.SilentLearner = 0
 	}
 	if status := t.Status; status != nil {
 		t.Status = nil
 		t.NeedsStatus = !mt.hasRecordedLearner(p, status)
-		t.Copy.UpdateSilence(mt.term.Now, status)
+		t.Copy.UpdateLogStall(mt.term.Now, status, len(t.CopyingVoters) > 0)
+		mt.repairer.movePrimaryOfStalledLearner(p)
 		t.Copy.UpdateLoss(p.Learner, status)
 		if mt.startPlannedChange(p, status, isHandoverDue) {
 			return
@@ -156,6 +156,7 @@ func (mt *Maintainer) pollPrimary(p *view.Partition, interval time.Duration) {
 	if p.HasLearner() && mt.nodes.IsReachable(p.Learner) {
 		mt.sender.InspectReplica(p, p.Learner)
 	}
+	mt.repairer.inspectCopyingVoters(p)
 }
 
 // mustMovePrimary reports whether the primary's node is leaving or disconnected, or refuses or delays writes that a quorum

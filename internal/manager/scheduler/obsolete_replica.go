@@ -22,17 +22,20 @@ func (mt *Maintainer) countRequiredVoters(p *view.Partition, m state.Member) int
 // obsolete replica is deleted. It is true for only one such replica m.
 func (mt *Maintainer) isRepairBlockedByReplica(p *view.Partition, m state.Member) bool {
 	replaced, needsCopy := mt.repairer.FindDeficit(p)
-	index := slices.IndexFunc(p.Task.ObsoleteReplicas,
-		func(obsolete state.Member) bool { return mt.nodes.GetNode(obsolete.Node).Eligible })
+	replicaBytes := mt.nodes.EstimateReplicaBytes(p)
+	index := slices.IndexFunc(p.Task.ObsoleteReplicas, func(obsolete state.Member) bool {
+		n := mt.nodes.GetNode(obsolete.Node)
+		return n.Eligible && n.CanHoldAfterDeletion(replicaBytes, replicaBytes)
+	})
 	return needsCopy && !p.HasLearner() && index >= 0 && p.Task.ObsoleteReplicas[index] == m &&
 		mt.repairer.ChooseRepairTarget(p, replaced, math.MaxInt) == nil &&
-		!slices.ContainsFunc(mt.nodes.All, func(n *view.Node) bool { return !n.Eligible && mayBecomeTarget(n, p) })
+		!slices.ContainsFunc(mt.nodes.All, func(n *view.Node) bool { return !n.Eligible && mt.repairer.mayBecomeTarget(n, p) })
 }
 
 // mayBecomeTarget reports whether n can take a replica of p without an operator, although it may be restarting or
 // unlisted.
-func mayBecomeTarget(n *view.Node, p *view.Partition) bool {
-	return !n.Condition.IsFull && mayTakeReplica(n, p)
+func (rp *Repairer) mayBecomeTarget(n *view.Node, p *view.Partition) bool {
+	return !rp.nodes.LacksRoom(n, p) && mayTakeReplica(n, p)
 }
 
 // mayTakeReplica is mayBecomeTarget without regard to disk space.
@@ -78,17 +81,33 @@ func (mt *Maintainer) sendDeleteCommand(p *view.Partition, m state.Member) {
 	})
 }
 
-// IsOnlyTarget reports whether p needs a repair that n could take if it had space, and no other node can, now or after
+// IsOnlyTarget reports whether p needs a copy that n could complete if it had space, and no other node can, now or after
 // its return.
 func (rp *Repairer) IsOnlyTarget(p *view.Partition, n *view.Node) bool {
-	_, needsCopy := rp.FindDeficit(p)
-	return needsCopy && n.Condition.IsReachable && mayTakeReplica(n, p) &&
-		!slices.ContainsFunc(rp.nodes.All, func(other *view.Node) bool { return other != n && mayBecomeTarget(other, p) })
+	replaced, needsCopy := rp.FindDeficit(p)
+	isCopyingInPlace := replaced.Node == n.ID && p.IsCopying(replaced) && rp.nodes.IsReachable(replaced)
+	return needsCopy && n.Condition.IsReachable && (mayTakeReplica(n, p) || isCopyingInPlace) &&
+		!slices.ContainsFunc(rp.nodes.All, func(other *view.Node) bool { return other != n && rp.mayBecomeTarget(other, p) })
 }
 
-// IsRepairBlockedByVoter reports whether the voter m is in a quarantined store on a full disk, whose node alone can take
-// the repair of p. m never votes again, and its store can be deleted only after it has left the configuration.
+// IsBlockedByStores reports whether n lacks room for a replica of p, and would have it without its quarantined stores. Their
+// deletion gains nothing on a disk that other files have filled.
+func (rp *Repairer) IsBlockedByStores(p *view.Partition, n *view.Node) bool {
+	return rp.nodes.LacksRoom(n, p) && rp.HasRoomWithoutStores(p, n)
+}
+
+// HasRoomWithoutStores is the second condition of IsBlockedByStores.
+func (rp *Repairer) HasRoomWithoutStores(p *view.Partition, n *view.Node) bool {
+	storeBytes := uint64(0)
+	for _, store := range n.QuarantinedStores {
+		storeBytes += store.SizeBytes
+	}
+	return n.CanHoldAfterDeletion(rp.nodes.EstimateReplicaBytes(p), float64(storeBytes))
+}
+
+// IsRepairBlockedByVoter reports whether the voter m is in a quarantined store that takes the space for the repair of p, which only
+// its node can take. m never votes again, and its store can be deleted only after it has left the configuration.
 func (rp *Repairer) IsRepairBlockedByVoter(p *view.Partition, m state.Member) bool {
 	n := rp.nodes.GetNode(m.Node)
-	return n.IsFull && rp.nodes.IsLost(m) && slices.Contains(n.QuarantinedStoreIDs, uint64(m.Store)) && rp.IsOnlyTarget(p, n)
+	return rp.nodes.IsLost(m) && slices.Contains(n.QuarantinedStoreIDs, uint64(m.Store)) && rp.IsBlockedByStores(p, n) && rp.IsOnlyTarget(p, n)
 }

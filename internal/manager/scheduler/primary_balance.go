@@ -115,7 +115,8 @@ type coldMover struct {
 
 func (m coldMover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*placement.Node] {
 	return func(yield func(id.Partition, []*placement.Node) bool) {
-		for partition, replicas := range m.mover.ListMovable(load) {
+		matches := func(p *view.Partition) bool { return m.balancer.canMovePrimaryTo(p, load.ID) }
+		for partition, replicas := range m.balancer.listPartitions(load, matches) {
 			if !m.isHot(m.balancer.nodes.GetNode(replicas[0].ID), partition) && !yield(partition, replicas) {
 				return
 			}

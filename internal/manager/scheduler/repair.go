@@ -27,6 +27,7 @@ type Repairer struct {
 
 	// topology has the zones and racks over which partitions should spread.
 	topology placement.Topology
+	failures targetFailures
 }
 
 func NewRepairer(
@@ -61,7 +62,7 @@ func (rp *Repairer) FindDeficit(p *view.Partition) (replaced state.Member, needs
 		}
 		nodes = append(nodes, &n.Node)
 	}
-	if index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return rp.nodes.IsDisconnectionExpired(p, m) }); index >= 0 {
+	if index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return rp.isUnusable(p, m) }); index >= 0 {
 		return p.Voters[index], true
 	}
 	if index := rp.topology.FindCrowded(nodes); index >= 0 {
@@ -96,19 +97,24 @@ func (rp *Repairer) ChooseRepairTarget(p *view.Partition, replaced state.Member,
 		excluded = rp.nodes.ListLoads(excluded, p.Task.ObsoleteReplicas)
 	}
 	excluded = rp.nodes.ListQuarantineNodes(excluded, p)
+	replicaBytes := rp.nodes.EstimateReplicaBytes(p)
+	hasTarget := func(excluded []*placement.Node) bool {
+		return placement.ChooseTarget(rp.nodes.Loads, kept, excluded, replicaBytes, math.MaxInt) != nil
+	}
 	// A replica on a node with cut links is better than none, but no better than the one that it would replace.
 	if others := rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), kept); len(others) > len(excluded) &&
-		(!rp.isLeaving(p, replaced) || placement.ChooseTarget(rp.nodes.Loads, kept, others, math.MaxInt) != nil) {
+		(!rp.isLeaving(p, replaced) || hasTarget(others)) {
 		excluded = others
 	}
-	if p.Task != nil && p.Task.SilentLearner != 0 {
-		// The node of a silent learner gets another attempt only if no other node can ever take the replica.
-		others := append(slices.Clip(excluded), &rp.nodes.GetNode(p.Task.SilentLearner).Node)
-		if placement.ChooseTarget(rp.nodes.Loads, kept, others, math.MaxInt) != nil {
-			excluded = others
-		}
+	// A node on which a copy has stalled gets a repair only if no other can ever take it. A move for spread tests it again.
+	if others := rp.failures.listStalled(slices.Clip(excluded), p, rp.term.Now); len(others) > len(excluded) &&
+		!rp.isSpreadMove(p, replaced) && hasTarget(others) {
+		excluded = others
 	}
-	return placement.ChooseTarget(rp.nodes.Loads, kept, excluded, copyLimit)
+	if copyLimit != math.MaxInt {
+		excluded = rp.failures.listDelayed(excluded, rp.term.Now)
+	}
+	return placement.ChooseTarget(rp.nodes.Loads, kept, excluded, replicaBytes, copyLimit)
 }
 
 func (rp *Repairer) startRepair(p *view.Partition, copyLimit int) bool {
@@ -123,7 +129,7 @@ func (rp *Repairer) startRepair(p *view.Partition, copyLimit int) bool {
 	}
 	if index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return m.Node == target.ID }); index >= 0 {
 		replaced = p.Voters[index]
-	} else if !rp.isLeaving(p, replaced) && !rp.nodes.IsDisconnectionExpired(p, replaced) && !rp.improvesSpread(p, replaced, target) {
+	} else if rp.isSpreadMove(p, replaced) && !rp.improvesSpread(p, replaced, target) {
 		return false // The move is for spread, and the better zone or rack has no eligible node now.
 	}
 	rp.addLearner(p, target.ID, replaced.Replica, false)
@@ -133,6 +139,18 @@ func (rp *Repairer) startRepair(p *view.Partition, copyLimit int) bool {
 // isLeaving reports whether p loses the replica replaced even without a copy, or replaced is the zero value.
 func (rp *Repairer) isLeaving(p *view.Partition, replaced state.Member) bool {
 	return replaced.Replica == 0 || rp.nodes.IsAbandoned(replaced) || rp.nodes.GetNode(replaced.Node).Condition.EvacuatesReplica(p)
+}
+
+// isUnusable reports whether the reachable voter m will not work again by itself: it is disconnected, or its copy in place
+// cannot continue. Beside such a copy, a voter that is down goes first, because there may be only one target.
+func (rp *Repairer) isUnusable(p *view.Partition, m state.Member) bool {
+	return rp.nodes.IsDisconnectionExpired(p, m) || p.IsCopying(m) && !p.IsMissing(m) &&
+		(rp.nodes.GetNode(m.Node).IsFull || rp.hasVoterCopyFailed(p, m)) && state.CountMembers(p.Voters, rp.nodes.IsReachable) == len(p.Voters)
+}
+
+// isSpreadMove takes a result of FindDeficit.
+func (rp *Repairer) isSpreadMove(p *view.Partition, replaced state.Member) bool {
+	return !rp.isLeaving(p, replaced) && !rp.isUnusable(p, replaced)
 }
 
 func (rp *Repairer) improvesSpread(p *view.Partition, replaced state.Member, target *placement.Node) bool {
@@ -149,7 +167,8 @@ func (rp *Repairer) addLearner(p *view.Partition, target id.Node, replaced id.Re
 	c.Replaced = replaced
 	c.IsBalancing = isBalancing
 	t := rp.work.GetTask(p)
-	t.Copy = view.CopyProgress{StartTime: rp.term.Now}
+	t.Copy = view.CopyProgress{StartTime: rp.term.Now, ReservedBytes: rp.nodes.EstimateReplicaBytes(p)}
+	rp.nodes.GetNode(target).IncomingBytes += t.Copy.ReservedBytes
 	t.PollTime = view.Never
 	p.RepairPriority = 0
 	rp.tables.WriteRecord(p, next)
@@ -158,9 +177,8 @@ func (rp *Repairer) addLearner(p *view.Partition, target id.Node, replaced id.Re
 // isLearnerUseful is false if the learner cannot finish, or if the reason for its copy has gone.
 func (rp *Repairer) isLearnerUseful(p *view.Partition) bool {
 	target := rp.nodes.GetNode(p.Learner.Node)
-	if rp.nodes.IsAbandoned(p.Learner) || target.Condition.EvacuatesReplica(p) || target.IsFull ||
-		target.HasQuarantinedReplica(p) || rp.isLearnerSilent(p) ||
-		p.Task != nil && p.Task.Copy.IsLost {
+	if rp.nodes.IsAbandoned(p.Learner) || target.Condition.EvacuatesReplica(p) || target.HasQuarantinedReplica(p) ||
+		p.Task != nil && (p.Task.Copy.IsLost || rp.mustAbandonCopy(p)) {
 		return false
 	}
 	_, needsCopy := rp.FindDeficit(p)
@@ -177,19 +195,10 @@ func (rp *Repairer) isLearnerUseful(p *view.Partition) bool {
 		slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m.Replica == p.Replaced && !rp.nodes.IsKnownWorking(p, m) })
 }
 
-// isLearnerSilent reports whether the primary has not reached the learner for Options.ReplaceDelay.
-func (rp *Repairer) isLearnerSilent(p *view.Partition) bool {
-	return p.Task != nil && p.Task.Copy.SilentSince != 0 &&
-		rp.term.Now >= p.Task.Copy.SilentSince+rp.term.Options.ReplaceDelay
-}
-
 func (rp *Repairer) cancelLearner(p *view.Partition) {
 	t := rp.work.GetTask(p)
 	next := p.PartitionRecord
-	if rp.isLearnerSilent(p) {
-		rp.reconfigurer.RecordFailure(p, p.Learner.Node)
-		t.SilentLearner = p.Learner.Node
-	}
+	rp.recordCancellation(p)
 	t.ObsoleteReplicas = append(t.ObsoleteReplicas, p.Learner)
 	t.Copy = view.CopyProgress{}
 	t.NeedsStatus = true

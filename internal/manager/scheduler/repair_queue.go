@@ -13,6 +13,8 @@ const (
 	minRepairInterval = 20 * time.Millisecond
 	// maxRepairMissCount bounds the partitions of a table for which one pass searches a target in vain.
 	maxRepairMissCount = 256
+	// remeasureInterval lets a partition that fitted on no node start its copy once it has shrunk.
+	remeasureInterval = 10 * time.Second
 	// Copies that end within briefCopyDuration spend that time on round trips and syncs, which many can share. While
 	// only such copies are queued, a node takes briefCopyFactor times Options.CopiesPerNode.
 	briefCopyDuration = 500 * time.Millisecond
@@ -33,6 +35,8 @@ type RepairQueue struct {
 	// unweighed holds the queued partitions whose primaries have not been asked for their weight.
 	unweighed []*view.Partition
 	passTime  time.Duration
+	// remeasureTime is the earliest time at which the partitions without a target are inspected again.
+	remeasureTime time.Duration
 	// MeanDuration is a moving average of the time that a copy takes.
 	MeanDuration time.Duration
 	Backlog      RepairBacklog
@@ -53,6 +57,7 @@ func (rq *RepairQueue) RecordPlannedDuration(duration time.Duration) {
 // RecordCompletedCopy implements reconfigure.Observer.
 func (rq *RepairQueue) RecordCompletedCopy(p *view.Partition) {
 	now := rq.term.Now
+	rq.nodes.GetNode(p.Learner.Node).CopyProgressTime = now
 	startTime := p.Task.Copy.StartTime
 	if startTime == 0 {
 		return // An earlier Leader started the copy.
@@ -78,6 +83,7 @@ func (rq *RepairQueue) setPriority(p *view.Partition, isQueued bool, liveCount i
 		repairs.Lists[priority] = append(repairs.Lists[priority], p)
 		rq.work.IsRepairDue = true
 		if p.RepairPriority == 0 {
+			rq.nodes.ExpireSize(p)
 			rq.unweighed = append(rq.unweighed, p)
 		}
 	}
@@ -128,6 +134,9 @@ func (rp *Repairer) ScheduleRepairs() {
 		}
 	}
 	rp.requestWeights()
+	if rp.term.Now >= rp.repairQueue.remeasureTime {
+		rp.repairQueue.remeasureTime = rp.term.Now + remeasureInterval
+	}
 	rp.repairQueue.queuedTables = slices.DeleteFunc(rp.repairQueue.queuedTables,
 		func(t *view.Table) bool { return t.Repairs.IsEmpty() })
 	rp.work.IsRepairDue = !rp.repairQueue.rateController.hasCredit() || len(rp.repairQueue.unweighed) > 0
@@ -149,6 +158,9 @@ func (rp *Repairer) scheduleList(t *view.Table, priority, copyLimit int) {
 		case !rp.startRepair(p, copyLimit):
 			missed = append(missed, p)
 		}
+	}
+	if rp.term.Now >= rp.repairQueue.remeasureTime && len(rp.repairQueue.unweighed) < maxWeightRequestCount {
+		rp.repairQueue.unweighed = append(rp.repairQueue.unweighed, missed...)
 	}
 	start := visitedCount - waitingCount
 	copy(list[start:], list[:waitingCount])

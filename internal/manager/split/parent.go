@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -22,12 +24,14 @@ type ParentCollector struct {
 	tables     *view.TableSet
 	sender     *view.Sender
 	redundancy *scheduler.RedundancyTracker
+	repairer   *scheduler.Repairer
 }
 
 func NewParentCollector(
 	term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet, sender *view.Sender, redundancy *scheduler.RedundancyTracker,
+	repairer *scheduler.Repairer,
 ) *ParentCollector {
-	return &ParentCollector{term: term, nodes: nodeSet, tables: tables, sender: sender, redundancy: redundancy}
+	return &ParentCollector{term: term, nodes: nodeSet, tables: tables, sender: sender, redundancy: redundancy, repairer: repairer}
 }
 
 // CollectParents runs at each tick.
@@ -62,12 +66,8 @@ func (pc *ParentCollector) CollectParents() {
 }
 
 func (pc *ParentCollector) collectParent(t *view.Table, parent *view.Parent, leaves []*view.Partition) {
-	areRedundant := true
-	for _, p := range leaves {
-		pc.redundancy.RequestIntactVoters(p, scheduler.CountFullRedundancy(p))
-		areRedundant = areRedundant && pc.redundancy.HasIntactVoters(p, scheduler.CountFullRedundancy(p))
-	}
 	for _, replica := range parent.Replicas {
+		areRedundant := pc.hasIntactLeaves(leaves, func(p *view.Partition) int { return pc.countRequiredVoters(p, replica) })
 		isOfOtherHistory := func(p *view.Partition) bool { return p.Incarnation != 0 && p.RecoveryCount != replica.RecoveryCount }
 		mayContinueReplica := func(p *view.Partition) bool { return !isOfOtherHistory(p) }
 		switch {
@@ -79,9 +79,36 @@ func (pc *ParentCollector) collectParent(t *view.Table, parent *view.Parent, lea
 			pc.sendCommand(parent, replica, makeDeleteCommand(parent, replica, leaves[0]))
 		}
 	}
-	if areRedundant && len(parent.Replicas) == 0 {
+	if len(parent.Replicas) == 0 && pc.hasIntactLeaves(leaves, scheduler.CountFullRedundancy) {
 		pc.tables.WriteParent(t, &wire.ParentRecord{Partition: parent.Record.Partition, Forks: parent.Record.Forks})
 	}
+}
+
+// hasIntactLeaves also requests the statuses that keep or make its result true.
+func (pc *ParentCollector) hasIntactLeaves(leaves []*view.Partition, countVoters func(*view.Partition) int) bool {
+	areIntact := true
+	for _, p := range leaves {
+		count := countVoters(p)
+		pc.redundancy.RequestIntactVoters(p, count)
+		areIntact = areIntact && pc.redundancy.HasIntactVoters(p, count)
+	}
+	return areIntact
+}
+
+// countRequiredVoters returns how many voters of leaf must be intact before replica is deleted. A majority suffices if its node
+// lacks room for another replica of leaf, and either has the whole leaf or is the only one that can restore its redundancy.
+func (pc *ParentCollector) countRequiredVoters(leaf *view.Partition, replica view.ParentReplica) int {
+	n, fullCount := pc.nodes.GetNode(replica.Node), scheduler.CountFullRedundancy(leaf)
+	if pc.nodes.LacksRoom(n, leaf) && (pc.hasCompleteLeaf(leaf, replica) || pc.repairer.IsOnlyTarget(leaf, n)) {
+		return quorum.CountMajority(fullCount)
+	}
+	return fullCount
+}
+
+func (pc *ParentCollector) hasCompleteLeaf(leaf *view.Partition, replica view.ParentReplica) bool {
+	return slices.ContainsFunc(leaf.Voters, func(m state.Member) bool {
+		return m.Node == replica.Node && m.Store == replica.Store && pc.nodes.IsKnownComplete(leaf, m)
+	})
 }
 
 // mayPrecedeLostFork reports whether replica may have missed a fork that only an earlier generation has recorded, because the
@@ -124,7 +151,7 @@ func (pc *ParentCollector) verifyLeaves(parent *view.Parent, replica view.Parent
 	areVerified = true
 	for _, p := range leaves {
 		switch {
-		case p.HasVoter(replica.Node, replica.Store) || parent.Verified[p.ID]:
+		case pc.hasCompleteLeaf(p, replica) || parent.Verified[p.ID]:
 		case pc.redundancy.IsDataVerified(p):
 			if parent.Verified == nil {
 				parent.Verified = map[id.Partition]bool{}

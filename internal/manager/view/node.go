@@ -62,6 +62,8 @@ type Node struct {
 	ObservedDelays []time.Duration
 	// Balancing returns the node's primaries from PrimaryReturnTime on. PrimaryReturnDeadline bounds AwaitsPrimaries.
 	PrimaryReturnTime, PrimaryReturnDeadline time.Duration
+	// CopyProgressTime is the latest time at which a learner on the node has copied further bytes or has become a voter.
+	CopyProgressTime time.Duration
 	// HotMoveTime is that of the latest move of a hot partition from or to the node.
 	HotMoveTime time.Duration
 	// HasLeftAsPlanned is true if the node's latest absence began with a drain or SIGTERM.
@@ -222,7 +224,7 @@ type QuarantinedStore struct {
 	Verified map[id.Partition]bool
 	// DeletableTime is the latest time at which the deletion lacked only evidence.
 	DeletableTime time.Duration
-	// FullTime is the latest time at which the node has reported a full disk while it kept the store, or 0.
+	// FullTime is the latest time at which the node was full or lacked room to repair a partition of the store, or 0.
 	FullTime time.Duration
 }
 

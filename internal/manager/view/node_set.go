@@ -217,7 +217,7 @@ func (ns *NodeSet) HasServingPrimary(p *Partition) bool {
 
 // IsComplete reports whether the replica m is reachable and has all its data.
 func (ns *NodeSet) IsComplete(p *Partition, m state.Member) bool {
-	return ns.IsReachable(m) && !p.isCopying(m)
+	return ns.IsReachable(m) && !p.IsCopying(m)
 }
 
 // IsKnownComplete is IsComplete for a decision that gives up another replica. Only the inventory of the node of m tells a
@@ -274,7 +274,7 @@ func (ns *NodeSet) DescribeMember(p *Partition, m state.Member) string {
 		return "quarantined"
 	case p.IsMissing(m):
 		return "missing"
-	case p.isCopying(m):
+	case p.IsCopying(m):
 		return "copying"
 	case n.Connectivity.RefusesConnections:
 		return "refusing connections"

@@ -48,6 +48,8 @@ type Partition struct {
 	RepairPriority uint8
 	// WeightClass is that of the last inspection during which the partition was in the RepairQueue.
 	WeightClass uint8
+	// measuredBytes is the size of one replica at the latest inspection, or 0.
+	measuredBytes float32
 }
 
 type Health struct {
@@ -82,16 +84,17 @@ func (p *Partition) SetForks(forks []*wire.Fork) {
 // IsRemoved reports whether the partition is split or its table is dropped.
 func (p *Partition) IsRemoved() bool { return p.IsSplit() || p.Table.IsDropped }
 
-func (p *Partition) isCopying(m state.Member) bool {
+// IsCopying reports whether the voter m lacks data.
+func (p *Partition) IsCopying(m state.Member) bool {
 	return p.Task != nil && slices.Contains(p.Task.CopyingVoters, m)
 }
 
 // RecordConsistency records whether the replica m has all its data.
 func (ts *TableSet) RecordConsistency(p *Partition, m state.Member, isConsistent bool) {
-	if p.isCopying(m) && isConsistent {
+	if p.IsCopying(m) && isConsistent {
 		p.Task.CopyingVoters = slices.DeleteFunc(p.Task.CopyingVoters,
 			func(other state.Member) bool { return other == m })
-	} else if !p.isCopying(m) && !isConsistent && slices.Contains(p.Voters, m) {
+	} else if !p.IsCopying(m) && !isConsistent && slices.Contains(p.Voters, m) {
 		t := ts.work.GetTask(p)
 		t.CopyingVoters = append(t.CopyingVoters, m)
 		ts.work.MarkDirty(p)

@@ -67,8 +67,9 @@ type Task struct {
 	CancelledLearner state.Member
 	DeleteTime       time.Duration
 	Copy             CopyProgress
-	// SilentLearner is the node of a recent learner that the primary could not reach.
-	SilentLearner id.Node
+	// VoterCopies has the progress of CopyingVoters, which were last inspected at VoterInspectionTime.
+	VoterCopies         map[state.Member]*CopyProgress
+	VoterInspectionTime time.Duration
 
 	// AbandonedReplicas lists replicas of another history that have yet to confirm their quarantine.
 	AbandonedReplicas []Answer

@@ -40,6 +40,8 @@ type Host struct {
 	Messages  []Message
 	Responses []*wire.ReplicaResponse
 	Loads     []partition.Load
+	// CopyDelay is the result of ReserveCopyBandwidth.
+	CopyDelay time.Duration
 
 	disk *Disk
 	// durable is the position that the replicas know to be durable.
@@ -169,17 +171,19 @@ func (e environment) SendResponse(response *wire.ReplicaResponse) {
 	e.Responses = append(e.Responses, response)
 }
 
-func (e environment) StartLoad(load partition.Load)                                  { e.Loads = append(e.Loads, load) }
-func (e environment) SaveSuffix(*wire.Suffix) bool                                   { return true }
-func (e environment) GetClusterVersion() id.ClusterVersion                           { return id.NewestClusterVersion }
-func (e environment) GetClusterClock() *clustertime.Clock                            { return nil }
-func (e environment) GetDiskState() partition.DiskState                              { return partition.DiskReady }
-func (e environment) GetSpareBytes() uint64                                          { return 0 }
-func (e environment) GetSyncDuration() time.Duration                                 { return 0 }
-func (e environment) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Duration { return 0 }
-func (e environment) RecordAppendDelay(id.Node, time.Duration)                       {}
-func (e environment) RaisePeerHighWaterMark(id.Store, id.Position)                   {}
-func (e environment) HandleDivergence(id.Partition)                                  {}
+func (e environment) StartLoad(load partition.Load)        { e.Loads = append(e.Loads, load) }
+func (e environment) SaveSuffix(*wire.Suffix) bool         { return true }
+func (e environment) GetClusterVersion() id.ClusterVersion { return id.NewestClusterVersion }
+func (e environment) GetClusterClock() *clustertime.Clock  { return nil }
+func (e environment) GetDiskState() partition.DiskState    { return partition.DiskReady }
+func (e environment) GetSpareBytes() uint64                { return 0 }
+func (e environment) GetSyncDuration() time.Duration       { return 0 }
+func (e environment) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Duration {
+	return e.CopyDelay
+}
+func (e environment) RecordAppendDelay(id.Node, time.Duration)     {}
+func (e environment) RaisePeerHighWaterMark(id.Store, id.Position) {}
+func (e environment) HandleDivergence(id.Partition)                {}
 
 // RequestClone answers in a load, so that the caller decides when.
 func (e environment) RequestClone(request transfer.CloneRequest) {

@@ -187,7 +187,7 @@ func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
 // explainNeed returns why a partition may still need a replica, or "". An obsolete replica needs a majority of successors.
 // A quarantined one also needs every other voter to be intact, although a minority may lag by some entries.
 func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, replicaID id.Replica) string {
-	if record.isSplit() && o.haveChildrenReplaced(record) {
+	if record.isSplit() && o.haveChildrenReplaced(record, deleted.node) {
 		o.world.counters["path: deletion of a split's parent checked"]++
 		return ""
 	}
@@ -231,8 +231,10 @@ func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, 
 }
 
 // haveChildrenReplaced reports whether each child of parent has been split too, or has had a configuration whose voters have
-// all been intact. Until then the parent's replicas are copies of the children.
-func (o *deletionOracle) haveChildrenReplaced(parent *partitionRecord) bool {
+// all been intact. Until then the parent's replicas are copies of the children. A majority suffices for the replica on n if
+// its disk has just been full.
+func (o *deletionOracle) haveChildrenReplaced(parent *partitionRecord, n *node) bool {
+	lacksSpace := n.device.wasFullSince(o.world.now - maxFullReportAge)
 	return !slices.ContainsFunc(parent.children, func(child *partitionRecord) bool {
 		o.samplePartition(child.id)
 		isIncomplete := func(member *wire.Member) bool {
@@ -240,7 +242,8 @@ func (o *deletionOracle) haveChildrenReplaced(parent *partitionRecord) bool {
 			return held == nil || held.intactTimes[id.Replica(member.ReplicaId)] == 0
 		}
 		return !child.isSplit() && !slices.ContainsFunc(o.promotions[child.id], func(candidate promotion) bool {
-			return !slices.ContainsFunc(candidate.voters, isIncomplete)
+			return !slices.ContainsFunc(candidate.voters, isIncomplete) ||
+				lacksSpace && hasMajority(candidate.voters, func(member *wire.Member) bool { return !isIncomplete(member) })
 		})
 	})
 }

@@ -43,7 +43,7 @@ var _ = registerMutants([]mutant{
 		"manager/placement/node.go", "measureDrawback(kept, n)", "MeasureCrowding(kept, n, nil)",
 	}}},
 	{name: "repair-fills-disks", test: "TestRepairOfLostZoneLeavesDisksWritable", testPackage: "manager/leader", edits: []edit{{
-		"manager/placement/node.go", "n.isFilledByOwnData() &&", "false &&",
+		"manager/placement/node.go", " || !n.CanHold(replicaBytes)", "",
 	}}},
 	{name: "strays-stay", test: "TestReplacementInheritsCell", testPackage: "manager/leader", edits: []edit{{
 		"manager/placement/stray.go", "for target.isAdopting &&", "for false &&",

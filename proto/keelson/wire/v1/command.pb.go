@@ -545,9 +545,12 @@ type ReplicaResponse struct {
 	// STATUS: unless it is 0, the replica has a gap, and its rows are complete at this index.
 	IntactIndex uint64 `protobuf:"varint,61,opt,name=intact_index,json=intactIndex,proto3" json:"intact_index,omitempty"`
 	// SPLIT_REFUSED: a clause for the operator, such as "a voter is not caught up".
-	SplitRefusal  string `protobuf:"bytes,70,opt,name=split_refusal,json=splitRefusal,proto3" json:"split_refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitRefusal string `protobuf:"bytes,70,opt,name=split_refusal,json=splitRefusal,proto3" json:"split_refusal,omitempty"`
+	// STATUS during a copy: the nanoseconds since the latest chunk that were spent on requests which every source refused or
+	// left unanswered. Waits for the copy rate, for memory and for the disk do not count. Releases before 0.6.0 send 0.
+	CopyFailureDuration int64 `protobuf:"varint,80,opt,name=copy_failure_duration,json=copyFailureDuration,proto3" json:"copy_failure_duration,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -809,6 +812,13 @@ func (x *ReplicaResponse) GetSplitRefusal() string {
 		return x.SplitRefusal
 	}
 	return ""
+}
+
+func (x *ReplicaResponse) GetCopyFailureDuration() int64 {
+	if x != nil {
+		return x.CopyFailureDuration
+	}
+	return 0
 }
 
 type FollowerStatus struct {
@@ -1289,7 +1299,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\bancestor\x18F \x01(\x06R\bancestorJ\x04\b \x10!\"V\n" +
 	"\x0eStoreAdmission\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
-	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xe8\t\n" +
+	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\x9c\n" +
+	"\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1339,7 +1350,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\vsync_micros\x18< \x01(\x04R\n" +
 	"syncMicros\x12!\n" +
 	"\fintact_index\x18= \x01(\x04R\vintactIndex\x12#\n" +
-	"\rsplit_refusal\x18F \x01(\tR\fsplitRefusal\"\xf7\x02\n" +
+	"\rsplit_refusal\x18F \x01(\tR\fsplitRefusal\x122\n" +
+	"\x15copy_failure_duration\x18P \x01(\x03R\x13copyFailureDuration\"\xf7\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +

@@ -339,6 +339,13 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.CopyFailureDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyFailureDuration))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.SplitRefusal) > 0 {
 		i -= len(m.SplitRefusal)
 		copy(dAtA[i:], m.SplitRefusal)
@@ -1287,6 +1294,9 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 	l = len(m.SplitRefusal)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CopyFailureDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyFailureDuration))
 	}
 	if m.BaseNumber != 0 {
 		n += 10
@@ -2756,6 +2766,25 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SplitRefusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyFailureDuration", wireType)
+			}
+			m.CopyFailureDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyFailureDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BaseNumber", wireType)
@@ -5117,6 +5146,25 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SplitRefusal = stringValue
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyFailureDuration", wireType)
+			}
+			m.CopyFailureDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyFailureDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BaseNumber", wireType)
