@@ -37,7 +37,7 @@ func (h *Host) BeginCheckpoint() {
 // Before oldPosition it drops the entries that every member holds.
 // Before limitPosition it also drops the entries that a lagging member lacks, which costs that member a copy.
 func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewriter {
-	rewriter := &LogRewriter{host: h, limitPosition: limitPosition, readBudget: maxRewriteReadCount}
+	rewriter := &LogRewriter{host: h, limitPosition: limitPosition, readBudget: maxRewriteReadCount, forcedBytes: maxForcedRewriteBytes}
 	h.restoreTombstonesBefore(oldPosition)
 	for _, r := range h.listReplicas() {
 		r.compactLog(oldPosition, limitPosition)

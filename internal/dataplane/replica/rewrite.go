@@ -24,6 +24,7 @@ type LogRewriter struct {
 	host          *Host
 	limitPosition id.Position
 	readBudget    int
+	forcedBytes   int
 	// pending starts with the replica whose log is being read.
 	pending []*replica
 
@@ -32,6 +33,14 @@ type LogRewriter struct {
 	byteCount  int
 	roundCount int
 	read       *entrylog.Read
+}
+
+// LimitForcedBytes lowers maxForcedRewriteBytes to byteCount, unless that is 0. A rewrite holds its log in memory, and again in
+// the WAL's buffer.
+func (w *LogRewriter) LimitForcedBytes(byteCount int) {
+	if byteCount != 0 {
+		w.forcedBytes = min(max(byteCount, maxRewriteBytes), maxForcedRewriteBytes)
+	}
 }
 
 // Continue rewrites at most one log. It returns false if none is left.
@@ -45,7 +54,7 @@ func (w *LogRewriter) Continue() bool {
 		w.read = nil
 	}
 	if !w.continueLog(w.pending[0]) {
-		*w = LogRewriter{host: w.host, limitPosition: w.limitPosition, readBudget: w.readBudget, pending: w.pending[1:]}
+		w.pending, w.entries, w.byteCount, w.roundCount = w.pending[1:], nil, 0, 0
 	}
 	return true
 }
@@ -68,10 +77,10 @@ func (w *LogRewriter) continueLog(r *replica) (needsRead bool) {
 	isForced := l.StartsBefore(w.limitPosition)
 	maxBytes := maxRewriteBytes
 	if isForced {
-		maxBytes = maxForcedRewriteBytes
+		maxBytes = w.forcedBytes
 	}
 	// A real entry is several times the overhead. The bound avoids reading a log that cannot fit.
-	if l.CountEntries() > maxBytes/(8*entrylog.OverheadBytes) {
+	if l.CountEntries() > maxBytes/(8*entrylog.OverheadBytes) || isForced && l.EstimateBytes(l.GetBaseIndex()+1, l.GetLastIndex()) > uint64(maxBytes) {
 		return false
 	}
 	next := l.GetBaseIndex() + 1 + id.Index(len(w.entries))

@@ -139,6 +139,7 @@ func (c checkpoint) truncateLogs() error {
 	rewriters := make([]*replica.LogRewriter, len(n.shards))
 	for index, s := range n.shards {
 		s.runAction(func() { rewriters[index] = s.FinishCheckpoint(oldPosition, limitPosition) })
+		rewriters[index].LimitForcedBytes(limits.RewriteBytes)
 	}
 	return c.rewriteLogs(rewriters, flushEnd)
 }

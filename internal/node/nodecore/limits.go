@@ -20,6 +20,8 @@ type Limits struct {
 	BatchBytes uint64
 	// BacklogBytes bounds the records that wait for a sync.
 	BacklogBytes uint64
+	// RewriteBytes is the largest log that a checkpoint copies to the end of the WAL. 0 selects a default.
+	RewriteBytes int
 	// LoadBytes bounds the memory of the loads of all shards. 0 selects a default for each.
 	LoadBytes int
 	// ShardUnappliedBytes is replica.Config.UnappliedBytes.
@@ -59,5 +61,7 @@ func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uin
 		RetentionBytes: id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: min(memoryBytes/16, maxBacklogBytes),
 		ChunkBytes: int(min(chunkBytes, usualChunkBytes)), MaxChunkBytes: int(chunkBytes), CopyBytesPerSecond: copyBytesPerSecond,
 		LoadBytes: int(memoryBytes / 8), ShardUnappliedBytes: max(int(memoryBytes/8)/shardCount, minShardUnappliedBytes),
+		// This covers the entries of a primary without a quorum, which would otherwise keep the whole WAL.
+		RewriteBytes: int(memoryBytes/16) + minShardUnappliedBytes,
 	}
 }
