@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
+	"github.com/dilworth-freight/keelson/internal/manager/recovery"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -17,16 +18,17 @@ const maxBlockerCount = 10
 
 // NodeHandler answers the calls that list, drain, remove and upgrade nodes.
 type NodeHandler struct {
-	term     *view.Term
-	nodes    *view.NodeSet
-	tables   *view.TableSet
-	repairer *scheduler.Repairer
+	term      *view.Term
+	nodes     *view.NodeSet
+	tables    *view.TableSet
+	repairer  *scheduler.Repairer
+	publisher *recovery.Publisher
 }
 
 func NewNodeHandler(
-	term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet, repairer *scheduler.Repairer,
+	term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet, repairer *scheduler.Repairer, publisher *recovery.Publisher,
 ) *NodeHandler {
-	return &NodeHandler{term: term, nodes: nodeSet, tables: tables, repairer: repairer}
+	return &NodeHandler{term: term, nodes: nodeSet, tables: tables, repairer: repairer, publisher: publisher}
 }
 
 func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
@@ -199,9 +201,15 @@ func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNod
 			return
 		}
 	}
+	wasRemoved := n.Record.Removed
 	n.Record.Removed = true
 	nh.nodes.WriteNode(n)
-	call.respondWithResult(&keelsonv1.RemoveNodeResponse{})
+	response := &keelsonv1.RemoveNodeResponse{}
+	if !wasRemoved && nh.publisher.IsCertificateUnknown(n.ID) {
+		response.Warning = fmt.Sprintf("The certificate of node %q stays valid, because that node has not run at cluster version 6. "+
+			"To revoke it, replace the CA.", n.GetName())
+	}
+	call.respondWithResult(response)
 }
 
 // describeDrainedNodes returns a sentence, after a space, that names the nodes that only a drain keeps from taking

@@ -1,6 +1,10 @@
 package consensus
 
-import wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+import (
+	"fmt"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
 
 // SetCertificate sets the certificate that this process uses, which is nil without TLS.
 func (m *Member) SetCertificate(certificate *wire.ServerCertificate) {
@@ -17,4 +21,9 @@ func (m *Member) ListCertificates() (certificates []*wire.ServerCertificate) {
 		}
 	}
 	return certificates
+}
+
+// HandleRefusedKey stops the member. No present member has a refused key, and no server will send it the membership.
+func (m *Member) HandleRefusedKey(refusal error) {
+	m.stopWithError(fmt.Errorf("%w, or has the key of a removed node: %w", ErrRemoved, refusal))
 }

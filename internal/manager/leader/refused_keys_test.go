@@ -3,12 +3,13 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -71,24 +72,18 @@ func TestNoKeyIsRefusedBelowClusterVersion6(t *testing.T) {
 	c.requireRefusedKeys("at cluster version 5")
 }
 
-// checkKeyIsRefused reports the members' certificates, and expects the key of killNodeWithCertificate in the store list.
-func (c *fakeCluster) checkKeyIsRefused() error {
-	c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})
-	c.runFor(5 * time.Second)
-	if keyHashes := c.nodes[1].storeList.GetRefusedKeyHashes(); !slices.Contains(keyHashes, 1) {
-		return fmt.Errorf("the refused keys are %v, expected [1]", keyHashes)
-	}
-	return nil
-}
-
 func TestKeyOfRemovedNodeIsRefusedAfterEarlyRejoin(t *testing.T) {
-	c := startCluster(t, 4, 4, 1, view.Options{})
-	c.removeNodeWithCertificate()
-	c.nodes[0].heartbeat.Certificate = makeCertificate(8, 8)
-	c.wipeNode(c.nodes[0])
-	c.startNodes(c.nodes[0])
-	c.runFor(2 * time.Second)
-	knownbug.ExpectFailure(t, c.checkKeyIsRefused())
+	for newKeyHash, expected := range map[uint64][]uint64{8: {1}, 1: nil} {
+		c := startCluster(t, 4, 4, 1, view.Options{})
+		c.removeNodeWithCertificate()
+		c.nodes[0].heartbeat.Certificate = makeCertificate(1, newKeyHash)
+		c.wipeNode(c.nodes[0])
+		c.startNodes(c.nodes[0])
+		c.runFor(2 * time.Second)
+		c.rebuildManager(1)
+		c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})
+		c.requireRefusedKeys(fmt.Sprint("after a rejoin with the key ", newKeyHash), expected...)
+	}
 }
 
 func TestKeyOfNodeMissingSinceRebuildIsRefused(t *testing.T) {
@@ -96,8 +91,24 @@ func TestKeyOfNodeMissingSinceRebuildIsRefused(t *testing.T) {
 	c.killNodeWithCertificate()
 	c.rebuildManager(1)
 	c.continueWithout(c.nodes[0])
+	c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})
 	c.runFor(time.Minute)
 	c.runUntilAvailable()
-	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: c.nodes[0].heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
-	knownbug.ExpectFailure(t, c.checkKeyIsRefused())
+	c.requireRefusedKeys("before the removal")
+	response := &keelsonv1.RemoveNodeResponse{}
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: c.nodes[0].heartbeat.Name}, response)
+	testutil.RequireValue(t, "the warning", response.Warning, "")
+	c.requireRefusedKeys("after the removal", 1)
+}
+
+func TestRemovalOfNodeWithUnknownKeySaysThatItStaysValid(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, view.Options{})
+	c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})
+	c.killNodes(c.nodes[0])
+	c.runFor(2 * time.Second)
+	response := &keelsonv1.RemoveNodeResponse{}
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: c.nodes[0].heartbeat.Name}, response)
+	if !strings.Contains(response.Warning, "stays valid") {
+		t.Errorf("the response is {%v}, expected a warning", response)
+	}
 }

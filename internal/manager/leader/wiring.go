@@ -67,7 +67,7 @@ func NewLeader(
 	l.admitter = nodes.NewAdmitter(l.term, l.nodes, l.rebuilder.IsStoreAwaited)
 	l.calls = admin.NewCalls(l.term, l.nodes, l.tables, l.sender, l.dropper)
 	l.tableHandler = admin.NewTableHandler(l.term, l.lists, l.nodes, l.tables, l.dropper, l.publisher, l.calls)
-	l.nodeHandler = admin.NewNodeHandler(l.term, l.nodes, l.tables, l.repairer)
+	l.nodeHandler = admin.NewNodeHandler(l.term, l.nodes, l.tables, l.repairer, l.publisher)
 	l.partitionHandler = admin.NewPartitionHandler(
 		l.term, l.work, l.lists, l.nodes, l.tables, l.sender, selector, l.repairer, l.balancer, l.calls,
 	)

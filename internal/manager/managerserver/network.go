@@ -1,12 +1,14 @@
 package managerserver
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/managercore"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -127,9 +129,11 @@ func (n *network) postFrame(conn *transport.Conn, frame transport.Frame) error {
 }
 
 // handleDisconnect queues the event behind the peer's last messages, which would otherwise count as signs of life.
-func (n *network) handleDisconnect(peer transport.Peer, _ error) {
+func (n *network) handleDisconnect(peer transport.Peer, reason error) {
 	s := n.server
 	switch {
+	case errors.Is(reason, transport.ErrRefused) && security.IsRemovedKeyError(reason):
+		s.postEvent(s.events, func(_ time.Duration, member *managercore.Member) { member.GetConsensus().HandleRefusedKey(reason) })
 	case peer.TrafficClass != wire.TrafficClass_TRAFFIC_CLASS_DEFAULT || n.mesh.GetLink(peer).GetConn() != nil:
 	case peer.Node != 0:
 		s.postEvent(s.events, func(now time.Duration, member *managercore.Member) { member.HandleNodeDisconnect(now, peer.Node) })

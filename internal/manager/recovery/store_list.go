@@ -158,7 +158,7 @@ func (pb *Publisher) buildStoreList(previous *view.IndexedList, quorumSets []*wi
 	}
 	list.IncompleteTables, list.IncompleteSplitTables = pb.listIncompleteTables(list)
 	list.LatestRestores = pb.listLatestRestores(previous)
-	list.RefusedKeyHashes = pb.listRefusedKeys(previous.GetList().GetRefusedKeyHashes())
+	pb.addCertificates(list, previous.GetList())
 	for _, tableID := range slices.Sorted(maps.Keys(pb.tables.Dropped)) {
 		// A table keeps its name until its drop has fenced it.
 		if drop := pb.dropper.FindDropByID(tableID); drop != nil {

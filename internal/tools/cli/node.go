@@ -155,15 +155,21 @@ func newNodeRemoveCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(fmt.Sprintf("This removes %s. The data on a removed node is never used again.", strings.Join(names, ", "))); err != nil {
 			return err
 		}
+		var warnings []string
 		for index, name := range names {
-			if _, err := invokeMethod(s, s.admin.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: name, Force: *force}); err != nil {
+			response, err := invokeMethod(s, s.admin.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: name, Force: *force})
+			if err != nil {
 				if index > 0 {
 					err = fmt.Errorf("removed only %s: %w", strings.Join(names[:index], ", "), err)
 				}
 				return err
 			}
+			if response.Warning != "" {
+				warnings = append(warnings, response.Warning)
+				s.command.PrintErrln(response.Warning)
+			}
 		}
-		return s.printResult(&keelsonv1.RemoveNodeResponse{}, "Removed %s", strings.Join(names, ", "))
+		return s.printResult(&keelsonv1.RemoveNodeResponse{Warning: strings.Join(warnings, " ")}, "Removed %s", strings.Join(names, ", "))
 	})
 	return command
 }

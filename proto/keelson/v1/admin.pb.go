@@ -2368,7 +2368,9 @@ func (x *RemoveNodeRequest) GetForce() bool {
 }
 
 type RemoveNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Says that the node's key stays valid, if the cluster does not know it.
+	Warning       string `protobuf:"bytes,1,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2401,6 +2403,13 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RemoveNodeResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type AcceptTimeRequest struct {
@@ -5292,8 +5301,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x13UndrainNodeResponse\"=\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
-	"\x12RemoveNodeResponse\"+\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\".\n" +
+	"\x12RemoveNodeResponse\x12\x18\n" +
+	"\awarning\x18\x01 \x01(\tR\awarning\"+\n" +
 	"\x11AcceptTimeRequest\x12\x16\n" +
 	"\x06settle\x18\x01 \x01(\bR\x06settle\"7\n" +
 	"\x12AcceptTimeResponse\x12!\n" +

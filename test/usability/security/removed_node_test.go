@@ -1,8 +1,10 @@
 package security_test
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -57,6 +59,14 @@ func TestCertificateOfRemovedNodeIsRefused(t *testing.T) {
 	testutil.RequireNoError(t, removed.Signal(syscall.SIGCONT))
 	testutil.WaitUntil(t, harness.RecoveryTimeout, "the removed node exits", func() bool { return !removed.IsRunning() })
 	checkText(t, "the log of the removed node", removed.ReadLogTail(100), "was removed from the cluster")
+
+	// A manager member of the removed machine has the same key.
+	ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
+	defer cancel()
+	output, _ := exec.CommandContext(ctx, harness.GetBinary(), append([]string{
+		"manager", "--data-dir", t.TempDir(), "--listen", removed.Address, "--managers", c.manager.Address + "," + removed.Address,
+	}, retired.listFlags()...)...).CombinedOutput()
+	checkText(t, "the log of the member with the removed key", string(output), "the member was removed from the manager")
 
 	c.issueCertificate(t, removed.Name, "--grant", "node", "--host", "127.0.0.1", "--overwrite")
 	testutil.RequireNoError(t, os.RemoveAll(removed.DataDirectory))

@@ -45,8 +45,10 @@ type StoreList struct {
 	RefusedKeyHashes []uint64 `protobuf:"fixed64,21,rep,packed,name=refused_key_hashes,json=refusedKeyHashes,proto3" json:"refused_key_hashes,omitempty"`
 	// As incomplete_tables, for the restored tables whose backups have splits. From cluster version 6 on.
 	IncompleteSplitTables []*TableShape `protobuf:"bytes,22,rep,name=incomplete_split_tables,json=incompleteSplitTables,proto3" json:"incomplete_split_tables,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Ordered by node_id and key_hash. It omits refused_key_hashes. From cluster version 6 on.
+	NodeCertificates []*NodeCertificate `protobuf:"bytes,23,rep,name=node_certificates,json=nodeCertificates,proto3" json:"node_certificates,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreList) Reset() {
@@ -163,6 +165,74 @@ func (x *StoreList) GetIncompleteSplitTables() []*TableShape {
 	return nil
 }
 
+func (x *StoreList) GetNodeCertificates() []*NodeCertificate {
+	if x != nil {
+		return x.NodeCertificates
+	}
+	return nil
+}
+
+// NodeCertificate is the latest one of a node, or one that the node had at a removal.
+type NodeCertificate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Certificate   *ServerCertificate     `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCertificate) Reset() {
+	*x = NodeCertificate{}
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCertificate) ProtoMessage() {}
+
+func (x *NodeCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCertificate.ProtoReflect.Descriptor instead.
+func (*NodeCertificate) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeCertificate) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeCertificate) GetCertificate() *ServerCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *NodeCertificate) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 type TableShape struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TableId uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
@@ -174,7 +244,7 @@ type TableShape struct {
 
 func (x *TableShape) Reset() {
 	*x = TableShape{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +256,7 @@ func (x *TableShape) String() string {
 func (*TableShape) ProtoMessage() {}
 
 func (x *TableShape) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +269,7 @@ func (x *TableShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableShape.ProtoReflect.Descriptor instead.
 func (*TableShape) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TableShape) GetTableId() uint64 {
@@ -229,7 +299,7 @@ type ServerCertificate struct {
 
 func (x *ServerCertificate) Reset() {
 	*x = ServerCertificate{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +311,7 @@ func (x *ServerCertificate) String() string {
 func (*ServerCertificate) ProtoMessage() {}
 
 func (x *ServerCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +324,7 @@ func (x *ServerCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCertificate.ProtoReflect.Descriptor instead.
 func (*ServerCertificate) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServerCertificate) GetNameHash() uint64 {
@@ -283,7 +353,7 @@ type LatestRestore struct {
 
 func (x *LatestRestore) Reset() {
 	*x = LatestRestore{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +365,7 @@ func (x *LatestRestore) String() string {
 func (*LatestRestore) ProtoMessage() {}
 
 func (x *LatestRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +378,7 @@ func (x *LatestRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatestRestore.ProtoReflect.Descriptor instead.
 func (*LatestRestore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LatestRestore) GetOriginalTableId() uint64 {
@@ -340,7 +410,7 @@ type StoreListVersion struct {
 
 func (x *StoreListVersion) Reset() {
 	*x = StoreListVersion{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +422,7 @@ func (x *StoreListVersion) String() string {
 func (*StoreListVersion) ProtoMessage() {}
 
 func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +435,7 @@ func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListVersion.ProtoReflect.Descriptor instead.
 func (*StoreListVersion) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreListVersion) GetGeneration() uint64 {
@@ -406,7 +476,7 @@ type ListedStore struct {
 
 func (x *ListedStore) Reset() {
 	*x = ListedStore{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +488,7 @@ func (x *ListedStore) String() string {
 func (*ListedStore) ProtoMessage() {}
 
 func (x *ListedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +501,7 @@ func (x *ListedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedStore.ProtoReflect.Descriptor instead.
 func (*ListedStore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListedStore) GetStoreId() uint64 {
@@ -457,7 +527,7 @@ type StoreSet struct {
 
 func (x *StoreSet) Reset() {
 	*x = StoreSet{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +539,7 @@ func (x *StoreSet) String() string {
 func (*StoreSet) ProtoMessage() {}
 
 func (x *StoreSet) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +552,7 @@ func (x *StoreSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSet.ProtoReflect.Descriptor instead.
 func (*StoreSet) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreSet) GetStoreIds() []uint64 {
@@ -504,7 +574,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +586,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +599,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForcedRecovery) GetPartition() uint64 {
@@ -565,7 +635,7 @@ type StoreListRecord struct {
 
 func (x *StoreListRecord) Reset() {
 	*x = StoreListRecord{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +647,7 @@ func (x *StoreListRecord) String() string {
 func (*StoreListRecord) ProtoMessage() {}
 
 func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +660,7 @@ func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListRecord.ProtoReflect.Descriptor instead.
 func (*StoreListRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreListRecord) GetPublished() *StoreList {
@@ -621,7 +691,7 @@ type MembershipReport struct {
 
 func (x *MembershipReport) Reset() {
 	*x = MembershipReport{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +703,7 @@ func (x *MembershipReport) String() string {
 func (*MembershipReport) ProtoMessage() {}
 
 func (x *MembershipReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +716,7 @@ func (x *MembershipReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReport.ProtoReflect.Descriptor instead.
 func (*MembershipReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MembershipReport) GetStoreList() *StoreList {
@@ -674,7 +744,7 @@ var File_keelson_wire_v1_store_list_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\n" +
-	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xaf\x05\n" +
+	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xfe\x05\n" +
 	"\tStoreList\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
@@ -691,7 +761,12 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\x0emissing_stores\x18\t \x03(\v2\x1c.keelson.wire.v1.ListedStoreR\rmissingStores\x12G\n" +
 	"\x0flatest_restores\x18\x14 \x03(\v2\x1e.keelson.wire.v1.LatestRestoreR\x0elatestRestores\x12,\n" +
 	"\x12refused_key_hashes\x18\x15 \x03(\x06R\x10refusedKeyHashes\x12S\n" +
-	"\x17incomplete_split_tables\x18\x16 \x03(\v2\x1b.keelson.wire.v1.TableShapeR\x15incompleteSplitTables\"=\n" +
+	"\x17incomplete_split_tables\x18\x16 \x03(\v2\x1b.keelson.wire.v1.TableShapeR\x15incompleteSplitTables\x12M\n" +
+	"\x11node_certificates\x18\x17 \x03(\v2 .keelson.wire.v1.NodeCertificateR\x10nodeCertificates\"\x8a\x01\n" +
+	"\x0fNodeCertificate\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12D\n" +
+	"\vcertificate\x18\x02 \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x12\x18\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"=\n" +
 	"\n" +
 	"TableShape\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x14\n" +
@@ -740,37 +815,40 @@ func file_keelson_wire_v1_store_list_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_store_list_proto_rawDescData
 }
 
-var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelson_wire_v1_store_list_proto_goTypes = []any{
 	(*StoreList)(nil),         // 0: keelson.wire.v1.StoreList
-	(*TableShape)(nil),        // 1: keelson.wire.v1.TableShape
-	(*ServerCertificate)(nil), // 2: keelson.wire.v1.ServerCertificate
-	(*LatestRestore)(nil),     // 3: keelson.wire.v1.LatestRestore
-	(*StoreListVersion)(nil),  // 4: keelson.wire.v1.StoreListVersion
-	(*ListedStore)(nil),       // 5: keelson.wire.v1.ListedStore
-	(*StoreSet)(nil),          // 6: keelson.wire.v1.StoreSet
-	(*ForcedRecovery)(nil),    // 7: keelson.wire.v1.ForcedRecovery
-	(*StoreListRecord)(nil),   // 8: keelson.wire.v1.StoreListRecord
-	(*MembershipReport)(nil),  // 9: keelson.wire.v1.MembershipReport
-	(*Table)(nil),             // 10: keelson.wire.v1.Table
+	(*NodeCertificate)(nil),   // 1: keelson.wire.v1.NodeCertificate
+	(*TableShape)(nil),        // 2: keelson.wire.v1.TableShape
+	(*ServerCertificate)(nil), // 3: keelson.wire.v1.ServerCertificate
+	(*LatestRestore)(nil),     // 4: keelson.wire.v1.LatestRestore
+	(*StoreListVersion)(nil),  // 5: keelson.wire.v1.StoreListVersion
+	(*ListedStore)(nil),       // 6: keelson.wire.v1.ListedStore
+	(*StoreSet)(nil),          // 7: keelson.wire.v1.StoreSet
+	(*ForcedRecovery)(nil),    // 8: keelson.wire.v1.ForcedRecovery
+	(*StoreListRecord)(nil),   // 9: keelson.wire.v1.StoreListRecord
+	(*MembershipReport)(nil),  // 10: keelson.wire.v1.MembershipReport
+	(*Table)(nil),             // 11: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_store_list_proto_depIdxs = []int32{
-	4,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
-	5,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
-	6,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
-	10, // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
-	7,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
-	5,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
-	3,  // 6: keelson.wire.v1.StoreList.latest_restores:type_name -> keelson.wire.v1.LatestRestore
-	1,  // 7: keelson.wire.v1.StoreList.incomplete_split_tables:type_name -> keelson.wire.v1.TableShape
-	0,  // 8: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
-	0,  // 9: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
-	0,  // 10: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
+	6,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
+	7,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
+	11, // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
+	8,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
+	6,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
+	4,  // 6: keelson.wire.v1.StoreList.latest_restores:type_name -> keelson.wire.v1.LatestRestore
+	2,  // 7: keelson.wire.v1.StoreList.incomplete_split_tables:type_name -> keelson.wire.v1.TableShape
+	1,  // 8: keelson.wire.v1.StoreList.node_certificates:type_name -> keelson.wire.v1.NodeCertificate
+	3,  // 9: keelson.wire.v1.NodeCertificate.certificate:type_name -> keelson.wire.v1.ServerCertificate
+	0,  // 10: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
+	0,  // 11: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
+	0,  // 12: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_store_list_proto_init() }
@@ -785,7 +863,7 @@ func file_keelson_wire_v1_store_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_store_list_proto_rawDesc), len(file_keelson_wire_v1_store_list_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
