@@ -1,13 +1,9 @@
 package nodecore
 
-import (
-	"time"
-
-	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
-)
+import "time"
 
 // ReserveBackupBandwidth returns the time for which a backup or a restore must pause after byteCount bytes. They share
 // the rate of the chunks that the node sends.
 func (n *Node) ReserveBackupBandwidth(byteCount int) time.Duration {
-	return n.copyPacer.reserveBandwidth(n.driver.GetTime(), transfer.CopySent, byteCount)
+	return n.copyPacer.reserveForBackup(n.driver.GetTime(), byteCount)
 }

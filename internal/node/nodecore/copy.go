@@ -96,6 +96,16 @@ type latencyState struct {
 
 // reserveBandwidth is replica.Environment.ReserveCopyBandwidth.
 func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyDirection, byteCount int) (delay time.Duration) {
+	return p.reserveWithPause(now, direction, byteCount, sheddingPause)
+}
+
+// reserveForBackup takes no sheddingPause. That sends a copy's receiver to another source, which a backup does not have.
+func (p *copyPacer) reserveForBackup(now time.Duration, byteCount int) (delay time.Duration) {
+	return p.reserveWithPause(now, transfer.CopySent, byteCount, 0)
+}
+
+// reserveWithPause returns at least pause at the start of an overload.
+func (p *copyPacer) reserveWithPause(now time.Duration, direction transfer.CopyDirection, byteCount int, pause time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.rate == 0 || now >= p.periodStart+copyRatePeriod || p.isStarting && now >= p.periodStart+startPeriod {
@@ -105,7 +115,7 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyD
 	if shedTime := time.Duration(p.shedTime.Load()); shedTime != 0 && now < shedTime+sheddingMemory {
 		p.rate, p.floor, p.isStarting, p.decreaseTime = minCopyRate, minCopyRate, false, now
 		if now < time.Duration(p.sheddingStart.Load())+maxSheddingPause {
-			pauseEnd = now + sheddingPause
+			pauseEnd = now + pause
 		}
 	}
 	rate := p.rate

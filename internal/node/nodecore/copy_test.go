@@ -125,6 +125,17 @@ func TestSheddingNodePausesCopiesForOneMinute(t *testing.T) {
 	requireRate(t, n.runFor(10*time.Second, true), 80<<20, 1<<30)
 }
 
+// Each restart begins another maxSheddingPause.
+func TestBackupOnSheddingNodeKeepsMinimumRate(t *testing.T) {
+	const chunkBytes, duration = 1 << 20, maxSheddingPause / 2
+	n, byteCount := newPacedNode(1<<30), 0
+	for end := n.now + duration; n.now < end; byteCount += chunkBytes {
+		n.pacer.recordShedding(n.now)
+		n.now += n.pacer.reserveForBackup(n.now, chunkBytes)
+	}
+	requireRate(t, float64(byteCount)/duration.Seconds(), 0.95*minCopyRate, 1.05*minCopyRate)
+}
+
 func TestBucketStartIsLowestLatencyOfBucket(t *testing.T) {
 	for bucket := 1; bucket < latencyBucketCount; bucket++ {
 		if start := getBucketStart(bucket); findLatencyBucket(start) != bucket || findLatencyBucket(start-1) != bucket-1 {
