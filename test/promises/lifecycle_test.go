@@ -139,7 +139,6 @@ func (f *fixture) cycleSettings(l *load, random *rand.Rand) {
 		"--default-ttl=400d", "--default-ttl=never", "--workflow-retention=30d", "--workflow-retention=never",
 		"--node-operations-per-second=5000", "--node-operations-per-second=0",
 	}
-	f.settingsMutex.Lock()
 	f.retryCommand("table", "set", "default", flags[random.IntN(len(flags))])
 	sleepRandomly(random, 3*time.Second)
 	f.retryCommand("table", "pause-workflows", "default")
@@ -148,7 +147,6 @@ func (f *fixture) cycleSettings(l *load, random *rand.Rand) {
 	pause.End = readMonotonicClock()
 	l.record.Pauses = append(l.record.Pauses, pause)
 	f.retryCommand("table", "resume-workflows", "default")
-	f.settingsMutex.Unlock()
 	sleepRandomly(random, 3*time.Second)
 }
 

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -78,8 +77,6 @@ type fixture struct {
 	// splitsUnderFaults adds splits to each round. feedOffset is the length of the feed events that have been read.
 	splitsUnderFaults bool
 	feedOffset        int64
-	// settingsMutex keeps cycleSettings from aborting every attempt of a split.
-	settingsMutex sync.Mutex
 }
 
 func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {

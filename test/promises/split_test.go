@@ -66,11 +66,8 @@ func (f *fixture) splitKeyPartition(l *load, random *rand.Rand, roundEnd *atomic
 	}
 	split.Start = readMonotonicClock()
 	arguments := []string{"partition", "split", strconv.Itoa(int(split.Index)), "--table", key.Table}
-	// A change of the table's settings restarts its primaries, which aborts a split. Only the first attempt races with those.
 	_, err := f.tryCommand(arguments...)
 	repeatSplit := func(context.Context) error {
-		f.settingsMutex.Lock()
-		defer f.settingsMutex.Unlock()
 		_, err := f.tryCommand(arguments...)
 		return err
 	}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -187,3 +188,31 @@ func TestNoSplitStartsAfterItsCall(t *testing.T) {
 		t.Errorf("the table has %d partitions, and had %d at the end of the call", count, progress.Table.PartitionCount)
 	}
 }
+
+func TestSplitEndsBesideChangesOfSettings(t *testing.T) {
+	for preparation, maxUpdateDuration := range map[time.Duration]time.Duration{time.Second: 3 * time.Second, 100 * time.Second: 102 * time.Second} {
+		c := startCluster(t, 3, 3, 1, view.Options{})
+		startTimes := map[uint64]time.Duration{}
+		c.dropsCommand = func(_ *fakeNode, command *wire.ReplicaCommand) bool {
+			if command.Type != wire.CommandType_COMMAND_TYPE_PREPARE_SPLIT {
+				return false
+			}
+			startTimes[command.Number] = cmp.Or(startTimes[command.Number], c.now)
+			return c.now < startTimes[command.Number]+preparation
+		}
+		table := c.leader.tables.FindTable("")
+		for count := 1; len(table.Partitions) == 1; count++ {
+			if count > 30 {
+				t.Fatalf("a split whose preparation takes %v has not ended after %d tries", preparation, len(startTimes))
+			}
+			for !isSplitting(table.Partitions[0]) && len(table.Partitions) == 1 {
+				c.invokeMethod("SplitTable", &keelsonv1.SplitTableRequest{PartitionCount: 2}, &keelsonv1.SplitTableResponse{})
+			}
+			c.invokeMethod("UpdateTable", makePauseRequest(count%2 == 1), &keelsonv1.UpdateTableResponse{})
+			c.runUntil(maxUpdateDuration, "the partitions have the settings", func() bool { return table.DescribeTable().PartitionsUpdating == 0 })
+			c.runFor(100 * time.Millisecond)
+		}
+	}
+}
+
+func isSplitting(p *view.Partition) bool { return p.Task != nil && p.Task.Split != nil }

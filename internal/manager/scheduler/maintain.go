@@ -254,7 +254,7 @@ func (mt *Maintainer) startPlannedChange(p *view.Partition, status *wire.Replica
 	}
 	why := view.ReasonMove
 	// New settings leave a part of the window free, so that a failover never queues behind a large table.
-	if target == 0 && p.HasOutdatedSettings() && mt.window.HasSpareSlots(PlacementBatchSize+1) {
+	if target == 0 && p.HasOutdatedSettings() && !t.Split.DelaysSettings(mt.term.Now) && mt.window.HasSpareSlots(PlacementBatchSize+1) {
 		target, why = p.Primary, view.ReasonSettings
 	}
 	if target != 0 {

@@ -24,6 +24,8 @@ const (
 	childTimeout = 5 * time.Second
 	// After a failed run, a partition waits for a delay that doubles from minRetryDelay to maxRetryDelay. A run can pause it.
 	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Minute
+	// New settings wait for a run until it is minSettingsDelay old. Each run that they end multiplies that by settingsDelayFactor.
+	minSettingsDelay, settingsDelayFactor = 2 * time.Second, 4
 )
 
 // Splitter drives the splits that have started. Its intent is volatile: the commit point of a split is an entry in the
@@ -46,6 +48,8 @@ type Splitter struct {
 type run struct {
 	*view.SplitRun
 	parent *view.Partition
+	// settingsRevision is the parent's at the start.
+	settingsRevision uint64
 	// children is set at commitTime.
 	children   []*view.Partition
 	commitTime time.Duration
@@ -56,6 +60,8 @@ type failure struct {
 	cause     string
 	count     int
 	retryTime time.Duration
+	// settingsDelay applies to the next run.
+	settingsDelay time.Duration
 }
 
 func NewSplitter(
@@ -77,6 +83,11 @@ func (sp *Splitter) startRun(p *view.Partition, cause string) {
 	sp.term.Options.Logger.Info("split started", "partition", p.GetName(), "cause", cause)
 	started := &run{
 		SplitRun: &view.SplitRun{Number: p.Number, Voters: p.Voters, StartTime: sp.term.Now, SendTime: view.Never}, parent: p,
+		settingsRevision: p.SettingsRevision,
+	}
+	started.SettingsDeadline = sp.term.Now + minSettingsDelay
+	if failed := sp.failures[p.ID]; failed != nil {
+		started.SettingsDeadline = sp.term.Now + failed.settingsDelay
 	}
 	sp.work.GetTask(p).Split = started.SplitRun
 	sp.runs = append(sp.runs, started)
@@ -128,7 +139,11 @@ func (sp *Splitter) failRun(r *run, cause string) {
 	sp.work.GetTask(p).Split = nil
 	sp.work.MarkDirty(p)
 	failed := cmp.Or(sp.failures[p.ID], &failure{})
-	*failed = failure{cause, failed.count + 1, sp.term.Now + retry.DoubleDelay(minRetryDelay, failed.count, maxRetryDelay)}
+	settingsDelay := r.SettingsDeadline - r.StartTime
+	if r.settingsRevision < p.Table.Info.SettingsRevision && sp.term.Now >= r.SettingsDeadline {
+		settingsDelay *= settingsDelayFactor
+	}
+	*failed = failure{cause, failed.count + 1, sp.term.Now + retry.DoubleDelay(minRetryDelay, failed.count, maxRetryDelay), settingsDelay}
 	sp.failures[p.ID] = failed
 }
 

@@ -15,9 +15,16 @@ type SplitRun struct {
 	// Voters are the nodes that the run keeps from other splits.
 	Voters              []state.Member
 	StartTime, SendTime time.Duration
-	IsPrepared          bool
+	// Until SettingsDeadline, new settings of the table wait for the run, because they would end it.
+	SettingsDeadline time.Duration
+	IsPrepared       bool
 	// Refusal is the primary's reason for not splitting.
 	Refusal string
+}
+
+// DelaysSettings accepts nil.
+func (r *SplitRun) DelaysSettings(now time.Duration) bool {
+	return r != nil && now < r.SettingsDeadline
 }
 
 // Parent is a split partition.
