@@ -36,6 +36,8 @@ type callEvent struct {
 	kind eventKind
 	// payload is the encoded response of callAnswered. The receiver owns it.
 	payload []byte
+	// isInNode is true for the callDelayed of cancelCall if the node has answered a later request.
+	isInNode bool
 }
 
 // makeEventChannel leaves room for callDelayed and a final event, so that the connection never blocks on the channel.
@@ -142,6 +144,15 @@ func (c *connection) releasePermitLocked(call *pendingCall) {
 	}
 }
 
+// removeIfAbandonedLocked removes a cancelled call unless its request may still be in the network. Such a call keeps its
+// permit, and its response is a sample. Otherwise a queue that exceeds the timeout would neither drain nor be measured.
+func (c *connection) removeIfAbandonedLocked(call *pendingCall) {
+	if call.id != 0 && call.events == nil && (!call.hasPermit || call.startTime < c.window.deliveredTime) {
+		c.releasePermitLocked(call)
+		c.pending.removeCall(call)
+	}
+}
+
 // cancelCall ends a call whose final event has not been received, and drains events. It returns the final event if
 // that was already on its way, and otherwise callDelayed.
 func (c *connection) cancelCall(requestID uint64, events <-chan callEvent) (event callEvent) {
@@ -149,13 +160,16 @@ func (c *connection) cancelCall(requestID uint64, events <-chan callEvent) (even
 	call := c.pending.findCall(requestID)
 	wasPending := call != nil
 	if wasPending {
-		c.releasePermitLocked(call)
-		c.pending.removeCall(call)
+		event.isInNode = call.startTime < c.window.deliveredTime && !c.window.isSilent
+		call.events, call.callerContext, call.delayed = nil, nil, true
+		c.removeIfAbandonedLocked(call)
 		c.window.grantPermits()
 	}
 	c.mutex.Unlock()
 	for event.kind == callDelayed && (!wasPending || len(events) != 0) {
-		event = <-events
+		if received := <-events; received.kind != callDelayed {
+			event = received
+		}
 	}
 	return event
 }
@@ -197,7 +211,7 @@ func (c *connection) failPendingCalls() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, failed := range c.pending.slots {
-		if failed.id != 0 {
+		if failed.events != nil {
 			failed.events <- callEvent{kind: callFailed}
 		}
 	}
@@ -228,7 +242,7 @@ func (c *connection) deliverResponses(frames []transport.Frame) {
 	c.mutex.Unlock()
 	for index, events := range receivers {
 		if events != nil {
-			events <- callEvent{callAnswered, bytes.Clone(frames[index].Payload)}
+			events <- callEvent{kind: callAnswered, payload: bytes.Clone(frames[index].Payload)}
 		}
 	}
 	c.receivers = receivers
@@ -271,6 +285,7 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 		if waiting.hasPermit && c.tick-waiting.startTick > permitTicks && waiting.startTime < c.window.deliveredTime {
 			c.releasePermitLocked(waiting)
 		}
+		c.removeIfAbandonedLocked(waiting)
 		if waiting.id == 0 || waiting.delayed {
 			continue
 		}

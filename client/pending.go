@@ -11,7 +11,8 @@ const initialPendingCapacity = 16
 // that the reading goroutine does not pull the operation's cache lines to its own core.
 type pendingCall struct {
 	// id is 0 in a free slot.
-	id            uint64
+	id uint64
+	// events is nil once the call has been cancelled.
 	events        chan<- callEvent
 	callerContext context.Context
 	startTick     uint64

@@ -105,13 +105,24 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 	}
 	o.recordFailedAttempt(target, retry.AccountFailed)
 	if event.kind == callDelayed {
-		o.lastFailure = fmt.Errorf("node %s did not answer", target.address)
+		o.lastFailure = o.explainDelay(target, event.isInNode)
 		o.fallbackCount++
 		return false
 	}
 	o.lastFailure = fmt.Errorf("connection to %s closed: %w", target.address, connected.conn.Err())
 	o.waitForPartition(target, nil)
 	return false
+}
+
+func (o *operation) explainDelay(target *peer, isInNode bool) error {
+	switch {
+	case !isInNode:
+		return fmt.Errorf("node %s did not answer", target.address)
+	case o.request.Call != nil:
+		return fmt.Errorf("node %s is running, and the call still waits there, such as for a worker, its handler or the workflow's earlier messages", target.address)
+	default:
+		return fmt.Errorf("node %s is running, and the request still waits there", target.address)
+	}
 }
 
 func (o *operation) classifyResult(isAnswered bool) callResult {

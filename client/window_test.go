@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,6 +77,35 @@ func TestCallsBeyondWindowFailUnsent(t *testing.T) {
 	}
 }
 
+func TestCancelledCallKeepsItsPermitWhileItIsInTheNetwork(t *testing.T) {
+	var receivedCount atomic.Int64
+	isReceived, isReleased := make(chan struct{}), make(chan struct{})
+	_, c := startCongestedCluster(t, func(int, *wire.Request) *wire.Response {
+		if receivedCount.Add(1) == 1 {
+			close(isReceived)
+			<-isReleased
+		}
+		return makeWriteResponse()
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-isReceived
+		cancel()
+	}()
+	_, err := c.Put(ctx, findKey(), "", nil)
+	testutil.RequireValue(t, "the first call's unknown outcome", client.IsOutcomeUnknown(err), true)
+	ctx, cancel = context.WithTimeout(t.Context(), 700*time.Millisecond)
+	defer cancel()
+	_, err = c.Put(ctx, findKey(), "", nil)
+	close(isReleased)
+	if err == nil || client.IsOutcomeUnknown(err) {
+		t.Errorf("the second call ended with %v, expected it to fail unsent", err)
+	}
+	_, err = c.Put(t.Context(), findKey(), "", nil)
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the received calls", receivedCount.Load(), 2)
+}
+
 func TestCallThatWaitsInNodeFreesItsPermit(t *testing.T) {
 	isHeld := make(chan struct{})
 	_, c := startCongestedCluster(t, func(_ int, request *wire.Request) *wire.Response {
@@ -91,6 +122,25 @@ func TestCallThatWaitsInNodeFreesItsPermit(t *testing.T) {
 	<-isHeld
 	_, err := c.Put(t.Context(), findKey(), "", nil)
 	testutil.RequireNoError(t, err)
+}
+
+func TestTimeoutInRunningNodeIsNoSilence(t *testing.T) {
+	var c *client.Client
+	ctx, cancel := context.WithCancel(t.Context())
+	_, c = startCluster(t, func(_ int, request *wire.Request) *wire.Response {
+		if request.Get == nil {
+			return makeWriteResponse()
+		}
+		go func() {
+			_, _ = c.Put(t.Context(), findKey(), "", nil) // Its response shows that the get has arrived.
+			cancel()
+		}()
+		return nil
+	}, client.WithDefaultTimeout(time.Minute))
+	_, err := c.Get(ctx, findKey(), "")
+	if !strings.Contains(fmt.Sprint(err), "is running, and the request still waits there") {
+		t.Errorf("the error is %v, expected it to say that the node is running", err)
+	}
 }
 
 func TestErrorHasReasonOfResponse(t *testing.T) {
