@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -311,16 +310,6 @@ func TestPathAboveHalfOfTimeoutEndsLimit(t *testing.T) {
 	reconnected = reconnected.MakeSuccessor()
 	addRounds(&reconnected, time.Second, 30, distant)
 	testutil.RequireValue(t, "the limit 3 s after a reconnection without any earlier response", reconnected.limit, maxWindowLimit)
-}
-
-// Random loss keeps TCP in its recovery for a constant part of the time, whatever the load.
-func TestRandomLossLeavesRoomForUsualCalls(t *testing.T) {
-	w := MakeWindow()
-	var violation error
-	if now := addRounds(&w, 0, 600, RoundSample{LossPercent: 30, WasCongested: true}); !w.HasRoom(now, 15) {
-		violation = fmt.Errorf("the limit is %v after a minute without any queue, expected at least 16", w.limit)
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestOnlyCongestedConnectionLimitsLocates(t *testing.T) {

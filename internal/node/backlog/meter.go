@@ -23,6 +23,9 @@ const (
 	congestionMemory = 2 * time.Second
 	// meanSampleCount is the inverse weight of one sample in a moving average.
 	meanSampleCount = 10
+	// A faulty link loses some of its segments at any load, and a full queue many. So TCP's recovery indicates congestion only
+	// above minCongestedLossRatio, which is averaged over about meanSegmentCount segments.
+	minCongestedLossRatio, meanSegmentCount = 0.05, 512
 )
 
 // Delay describes the queues on the way to a peer.
@@ -34,7 +37,7 @@ type Delay struct {
 	LiveBacklog time.Duration
 	// MeanBacklog is its moving average.
 	MeanBacklog time.Duration
-	// LossPercent is the part of the recent samples with transport.OutputState.IsRecovering, or 0 after a single one.
+	// LossPercent is the part of the recent samples in which TCP reacted to a full queue, or 0 after a single one.
 	LossPercent int
 	// WasCongested is true for congestionMemory after minCongestedBacklog or a LossPercent. A cut link has neither.
 	WasCongested bool
@@ -108,11 +111,23 @@ type linkMeter struct {
 	activeUntil                 time.Duration
 	lossPercent                 float64
 	meanBacklog, congestedUntil time.Duration
+	// lossRatio is the moving average of the lost segments, up to the counters segmentCount and lostCount.
+	lossRatio               float64
+	segmentCount, lostCount uint32
 }
 
 type mark struct {
 	time      time.Duration
 	endOffset uint64
+}
+
+func (m *linkMeter) updateLossRatio(state transport.OutputState) {
+	// The counters wrap around. LostCount falls if a retransmission was needless.
+	if sentCount := float64(state.SegmentCount - m.segmentCount); sentCount != 0 {
+		lostCount := float64(int32(state.LostCount - m.lostCount))
+		m.lossRatio = max(m.lossRatio+(lostCount-m.lossRatio*sentCount)/max(sentCount, meanSegmentCount), 0)
+		m.segmentCount, m.lostCount = state.SegmentCount, state.LostCount
+	}
 }
 
 // addSample rounds the backlog down to the interval of the samples. isInUse is false for an idle or cut link.
@@ -130,7 +145,8 @@ func (m *linkMeter) addSample(now time.Duration, state transport.OutputState) (d
 		delay.LiveBacklog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
 	}
 	m.lossPercent -= m.lossPercent / meanSampleCount
-	if state.IsRecovering {
+	m.updateLossRatio(state)
+	if state.IsWindowReduced || state.IsRecovering && m.lossRatio > minCongestedLossRatio {
 		m.lossPercent += 100 / meanSampleCount
 	}
 	if percent := int(m.lossPercent); percent > 100/meanSampleCount {

@@ -2,6 +2,7 @@ package backlog
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -77,9 +78,28 @@ func TestOnlyRepeatedLossesAreReported(t *testing.T) {
 		var meter linkMeter
 		var delay Delay
 		for index := range 151 {
-			delay, _ = meter.addSample(time.Duration(index)*sampleInterval, transport.OutputState{IsRecovering: index%period == 0})
+			delay, _ = meter.addSample(time.Duration(index)*sampleInterval, transport.OutputState{IsWindowReduced: index%period == 0})
 		}
 		testutil.RequireValue(t, fmt.Sprintf("LossPercent with a loss in one of %d samples", period), delay.LossPercent, expectedPercent)
+	}
+}
+
+// On a long path, a few lost segments keep TCP in its recovery for most of the time.
+func TestRandomLossIsNoCongestion(t *testing.T) {
+	for lossPercent, expectedIsReported := range map[int]bool{1: false, 3: false, 10: true, 40: true} {
+		meter, state, isReported := linkMeter{}, transport.OutputState{IsRecovering: true}, false
+		random := rand.New(rand.NewPCG(1, 1))
+		for index := range 500 {
+			for range 20 {
+				if state.SegmentCount++; random.IntN(100) < lossPercent {
+					state.LostCount++
+				}
+			}
+			state.AcknowledgedBytes += 1000
+			delay, _ := meter.addSample(time.Duration(index)*sampleInterval, state)
+			isReported = isReported || delay.LossPercent != 0 || delay.WasCongested
+		}
+		testutil.RequireValue(t, fmt.Sprintf("a report with a loss of %d%%", lossPercent), isReported, expectedIsReported)
 	}
 }
 

@@ -17,7 +17,9 @@ type OutputState struct {
 	QueueDelay time.Duration
 	// SegmentCount counts the segments with data, and LostCount those that were retransmitted and no duplicates.
 	SegmentCount, LostCount uint32
-	// IsRecovering is true while TCP reacts to a packet that a queue has dropped or marked. It is false after a
+	// IsWindowReduced is true while TCP reacts to a packet that this machine's queue has dropped, or that any queue has marked.
+	IsWindowReduced bool
+	// IsRecovering is true while TCP retransmits a packet that was lost in the network. It is false after a
 	// retransmission timeout, which a pause of the peer causes too.
 	IsRecovering bool
 }

@@ -70,7 +70,7 @@ func readSocketOutput(descriptor uintptr) OutputState {
 		SentBytes: info.Bytes_sent - info.Bytes_retrans, AcknowledgedBytes: info.Bytes_acked, UnsentBytes: uint64(info.Notsent_bytes),
 		QueueDelay:   time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 		SegmentCount: info.Data_segs_out, LostCount: info.Total_retrans - info.Dsack_dups,
-		IsRecovering: info.Ca_state == tcpStateWindowReduced || info.Ca_state == tcpStateRecovery,
+		IsWindowReduced: info.Ca_state == tcpStateWindowReduced, IsRecovering: info.Ca_state == tcpStateRecovery,
 	}
 }
 

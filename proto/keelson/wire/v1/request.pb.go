@@ -575,7 +575,7 @@ type Response struct {
 	// The recent mean time for which the primary's messages wait before they leave for a quorum, although TCP receives
 	// acknowledgements.
 	BacklogMs uint32 `protobuf:"varint,16,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
-	// The part of the recent time in which TCP has reacted to lost packets on those links.
+	// The part of the recent time in which TCP has reacted to a full queue on those links.
 	LossPercent uint32 `protobuf:"varint,18,opt,name=loss_percent,json=lossPercent,proto3" json:"loss_percent,omitempty"`
 	// Those links have had such a backlog or losses in the last 2 s, so a delay in the network is probably a queue.
 	WasCongested bool `protobuf:"varint,19,opt,name=was_congested,json=wasCongested,proto3" json:"was_congested,omitempty"`
