@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -131,6 +132,13 @@ func expiresBefore(expireTime, limit time.Time) bool {
 	return !expireTime.IsZero() && expireTime.Before(limit)
 }
 
+// shuffleKeys returns the sort keys in a random order that ends with lastKey. Items often expire in the order of their keys.
+func (w *pendingWrite) shuffleKeys(lastKey string) []string {
+	sortKeys := slices.DeleteFunc(slices.Collect(maps.Keys(w.expireTimes)), func(sortKey string) bool { return sortKey == lastKey })
+	rand.Shuffle(len(sortKeys), func(a, b int) { sortKeys[a], sortKeys[b] = sortKeys[b], sortKeys[a] })
+	return append(sortKeys, lastKey)
+}
+
 func (i *importer) startWrites(ctx context.Context) error {
 	var write *pendingWrite
 	for {
@@ -191,7 +199,7 @@ func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
 		if previousDone != nil {
 			<-previousDone
 		}
-		write.err = i.writer.writeItems(ctx, write.Write, write.selectGuardKeys(time.Now().Add(minGuardLifetime)))
+		write.err = i.writer.writeItems(ctx, write)
 	}()
 	return nil
 }

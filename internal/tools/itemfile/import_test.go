@@ -47,13 +47,17 @@ type fakeStore struct {
 	// contendedKey limits isContended to one sort key, unless it is empty.
 	contendedKey string
 	readCount    int
+	// isExpiring makes each item expire after it is read.
+	isExpiring bool
 }
 
 func (s *fakeStore) Get(_ context.Context, _, sortKey string) (client.Item, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	item := s.items[sortKey]
-	s.readCount++
+	if s.readCount++; s.isExpiring {
+		delete(s.items, sortKey)
+	}
 	if s.version++; s.isContended && (s.contendedKey == "" || s.contendedKey == sortKey) {
 		s.items[sortKey] = client.Item{Version: s.version}
 	}
@@ -168,19 +172,39 @@ func TestImportOutlastsOtherWriter(t *testing.T) {
 
 func TestWriteOfShortLivedItemsKeepsItsGuardWhileAnotherItemChanges(t *testing.T) {
 	for _, firstPresentIndex := range []int{0, 3} {
-		store := &fakeStore{items: map[string]client.Item{}, version: 1, isDelaying: true, isContended: true, contendedKey: "9"}
-		var input strings.Builder
-		expireTime := time.Now().Add(5 * time.Minute).Format(time.RFC3339)
-		for index := range 10 {
-			fmt.Fprintf(&input, `{"partition_key":"shipment","sort_key":"%d","value":"x","expire_time":%q}`+"\n", index, expireTime)
-			if index >= firstPresentIndex {
-				store.items[fmt.Sprint(index)] = client.Item{Version: 1}
-			}
+		store := &fakeStore{items: map[string]client.Item{}, version: 1, isContended: true, contendedKey: "9"}
+		for index := firstPresentIndex; index < 10; index++ {
+			store.items[fmt.Sprint(index)] = client.Item{Version: 1}
 		}
-		_, _, err := Import(t.Context(), store, strings.NewReader(input.String()), Position{}, false, func(Position) error { return nil })
-		testutil.RequireValue(t, "the unknown outcome", client.IsOutcomeUnknown(err), true)
-		testutil.RequireValue(t, "the conditions", fmt.Sprint(store.delayed[0].Conditions),
+		testutil.RequireValue(t, "the conditions", fmt.Sprint(importDelayedWrite(t, store, 10, time.Now().Add(5*time.Minute))),
 			fmt.Sprint([]client.Condition{{SortKey: fmt.Sprint(firstPresentIndex), Version: 1}}))
 		testutil.RequireValue(t, "the read count", store.readCount, firstPresentIndex+1)
 	}
+}
+
+// importDelayedWrite returns the conditions of a write of the sort keys from 0 to lineCount-1.
+func importDelayedWrite(t *testing.T, store *fakeStore, lineCount int, expireTime time.Time) []client.Condition {
+	var input strings.Builder
+	for index := range lineCount {
+		fmt.Fprintf(&input, `{"partition_key":"shipment","sort_key":"%d","value":"x","expire_time":%q}`+"\n", index, expireTime.Format(time.RFC3339))
+	}
+	store.isDelaying = true
+	_, _, err := Import(t.Context(), store, strings.NewReader(input.String()), Position{}, false, func(Position) error { return nil })
+	testutil.RequireValue(t, "the unknown outcome", client.IsOutcomeUnknown(err), true)
+	return store.delayed[0].Conditions
+}
+
+func TestWriteKeepsItsGuardWhileEachGuardExpires(t *testing.T) {
+	const lineCount = 3 * maxConflictCount
+	store := &fakeStore{items: map[string]client.Item{}, version: 1, isExpiring: true}
+	for index := range lineCount {
+		store.items[fmt.Sprint(index)] = client.Item{Version: 1}
+	}
+	testutil.RequireValue(t, "the condition count", len(importDelayedWrite(t, store, lineCount, time.Now().Add(5*time.Minute))), lineCount)
+}
+
+func TestWriteTakesAnotherGuardBesideContendedItem(t *testing.T) {
+	store := &fakeStore{items: map[string]client.Item{"0": {Version: 1}}, version: 1, isContended: true, contendedKey: "0"}
+	testutil.RequireValue(t, "the conditions", fmt.Sprint(importDelayedWrite(t, store, 2, time.Now().Add(time.Hour))),
+		fmt.Sprint([]client.Condition{{SortKey: "1"}}))
 }

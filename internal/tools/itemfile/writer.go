@@ -20,7 +20,7 @@ const (
 	maxWriteDelay = 3*time.Minute + 30*time.Second
 	// minGuardLifetime also allows for the write's retries, and for the importer's clock.
 	minGuardLifetime = 2 * maxWriteDelay
-	// After maxConflictCount conflicts with other writers of its item, a write has no condition, so that it cannot starve.
+	// After maxConflictCount conflicts with other writers of its items, a write has no condition, so that it cannot starve.
 	maxConflictCount = 8
 )
 
@@ -37,53 +37,71 @@ type guardedWriter struct {
 	readsFirst atomic.Bool
 }
 
-// writeItems applies write, which puts the items with guardKeys. It requires the version of one of them, or the absence of all.
-func (w *guardedWriter) writeItems(ctx context.Context, write client.Write, guardKeys []string) error {
-	allAbsent := make([]client.Condition, len(guardKeys))
-	for index, sortKey := range guardKeys {
-		allAbsent[index].SortKey = sortKey
+// writeItems applies pending. It requires the state of one of its items, or the absence of all.
+func (w *guardedWriter) writeItems(ctx context.Context, pending *pendingWrite) error {
+	write, minExpireTime := pending.Write, time.Now().Add(minGuardLifetime)
+	guardKeys := pending.selectGuardKeys(minExpireTime)
+	var readKeys []string
+	if w.readsFirst.Load() {
+		readKeys = guardKeys[:1]
 	}
 	for conflictCount := 0; ; conflictCount++ {
-		var readKeys []string
-		write.Conditions = allAbsent
+		guard, isFound, err := w.findGuard(ctx, pending, readKeys, minExpireTime)
 		switch {
+		case err != nil:
+			return err
 		case conflictCount == maxConflictCount:
 			write.Conditions = nil
-		case conflictCount > 0:
-			readKeys = guardKeys
-		case w.readsFirst.Load():
-			readKeys = guardKeys[:1]
+		case isFound:
+			write.Conditions = []client.Condition{guard}
+		default:
+			write.Conditions = make([]client.Condition, len(guardKeys))
+			for index, sortKey := range guardKeys {
+				write.Conditions[index].SortKey = sortKey
+			}
 		}
-		if present, err := w.findPresentItem(ctx, write.PartitionKey, readKeys); err != nil {
-			return err
-		} else if present.Version != 0 {
-			write.Conditions = []client.Condition{present}
-		}
-		err := retryPuts(ctx, func(ctx context.Context) error {
+		err = retryPuts(ctx, func(ctx context.Context) error {
 			_, err := w.store.Write(ctx, write)
 			return err
 		})
 		if !errors.Is(err, client.ErrConditionFailed) || write.Conditions == nil {
 			return err
 		}
+		if readKeys = guardKeys; !isFound {
+			continue
+		}
+		readKeys = pending.shuffleKeys(guard.SortKey)
+		if version, err := w.readVersion(ctx, write.PartitionKey, guard.SortKey); err != nil {
+			return err
+		} else if version == 0 && guard.Version != 0 {
+			conflictCount-- // Each version expires only once, so these conflicts end.
+		}
 	}
 }
 
-// findPresentItem returns a condition on the first item of sortKeys that exists, or the zero value. That condition suffices
-// even if the item expires: unlike its absence, a version never recurs.
-func (w *guardedWriter) findPresentItem(ctx context.Context, partitionKey string, sortKeys []string) (client.Condition, error) {
+// findGuard returns a condition on the first item of sortKeys that exists, or whose line outlasts minExpireTime. A version
+// suffices even if the item expires: unlike its absence, it never recurs.
+func (w *guardedWriter) findGuard(
+	ctx context.Context, pending *pendingWrite, sortKeys []string, minExpireTime time.Time,
+) (guard client.Condition, isFound bool, err error) {
 	for _, sortKey := range sortKeys {
-		var item client.Item
-		err := quota.RetryWhileExceeded(ctx, func(ctx context.Context) (err error) {
-			item, err = w.store.Get(ctx, partitionKey, sortKey)
-			return err
-		})
-		w.readsFirst.Store(item.Version != 0)
-		if err != nil || item.Version != 0 {
-			return client.Condition{SortKey: sortKey, Version: item.Version}, err
+		version, err := w.readVersion(ctx, pending.PartitionKey, sortKey)
+		if err != nil || version != 0 || !expiresBefore(pending.expireTimes[sortKey], minExpireTime) {
+			return client.Condition{SortKey: sortKey, Version: version}, true, err
 		}
 	}
-	return client.Condition{}, nil
+	return client.Condition{}, false, nil
+}
+
+// readVersion returns 0 for an absent item.
+func (w *guardedWriter) readVersion(ctx context.Context, partitionKey, sortKey string) (uint64, error) {
+	var item client.Item
+	err := quota.RetryWhileExceeded(ctx, func(ctx context.Context) (err error) {
+		item, err = w.store.Get(ctx, partitionKey, sortKey)
+		return err
+	})
+	w.readsFirst.Store(item.Version != 0)
+	return item.Version, err
 }
 
 // retryPuts repeats write while it waits for the quota. That can outlast the session of a write with an unknown outcome.
