@@ -79,5 +79,5 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Workflow timers fire {{ $value }} s late."
+          summary: "A due timer or a message has waited {{ $value }} s for a worker."
           runbook: docs/operations/runbooks.md#timers-are-late

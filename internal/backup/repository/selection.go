@@ -111,7 +111,7 @@ func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName strin
 		tableName = names[0]
 	case tablesByName[tableName] == nil:
 		return BackupID{}, NewError(client.ErrInvalidArgument,
-			"%s has backups of the tables %q; name one of them, or a backup ID", r.url, names)
+			"%s has backups of the tables %q; name one of them, or a backup ID. A restore under another name needs the ID (--backup)", r.url, names)
 	}
 	return selectNewest(tablesByName[tableName])
 }

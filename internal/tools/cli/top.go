@@ -20,7 +20,8 @@ func newTopCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "top",
 		Short: "Show the request rates and latencies, and the busiest tables, partitions and keys",
 		Long: `Show the request rates and latencies of the last seconds, and the busiest tables, partitions and keys.
-The figures are estimates from 1 request in 16. On a terminal the display is refreshed until it is interrupted.`,
+The figures are estimates from 1 request in 16, so a key is listed from about 16 requests a second.
+On a terminal the display is refreshed until it is interrupted.`,
 		Example: "  keelson top\n  keelson top --once --limit 3",
 		Args:    requireArguments,
 	}

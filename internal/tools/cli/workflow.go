@@ -181,6 +181,9 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 		if result.NextPageToken != "" && !s.json {
 			fmt.Fprintf(command.ErrOrStderr(), "The list ends at --limit %d; --limit 0 lists all workflows.\n", *limit)
 		}
+		if len(result.Workflows) == 0 && !s.json {
+			fmt.Fprintf(command.ErrOrStderr(), "Table %q has no such workflow; --table selects another table.\n", s.table)
+		}
 		return s.printTable(result, rows)
 	})
 	return command

@@ -66,5 +66,5 @@ func (s *commandSession) retryStuckWorkflows(workflowType string) error {
 	if err := group.Wait(); err != nil {
 		return markPartlyApplied(fmt.Errorf("resumed %d of %d workflows: %w", resumedCount.Load(), len(retriable.Workflows), err))
 	}
-	return s.printResult(retriable, "Resumed %d workflows", resumedCount.Load())
+	return s.printResult(retriable, "Resumed %d workflows of table %q", resumedCount.Load(), s.table)
 }

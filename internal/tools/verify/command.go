@@ -185,7 +185,7 @@ func (f *commandFlags) recordHistory(command *cobra.Command, connection Connecti
 		})
 	}
 	load := StartLoad(clients, table, f.Options)
-	primaries := f.monitorLoad(command, load, native)
+	primaries := f.monitorLoad(workerContext, command, load, native)
 	ctx, cancel := context.WithTimeout(workerContext, f.finalTimeout)
 	defer cancel()
 	history, err := load.finishLoad(ctx, worker.listDeliveries, false)
@@ -201,10 +201,12 @@ func (f *commandFlags) recordHistory(command *cobra.Command, connection Connecti
 	return history, err
 }
 
-// monitorLoad prints progress until the load is due to end, and returns the distinct primaries that the routing named.
-func (f *commandFlags) monitorLoad(command *cobra.Command, load *Load, native *client.Client) []checker.Primary {
+// monitorLoad prints progress until the load is due to end or the worker has failed, and returns the distinct primaries
+// that the routing named.
+func (f *commandFlags) monitorLoad(workerContext context.Context, command *cobra.Command, load *Load, native *client.Client) []checker.Primary {
 	ctx, cancel := context.WithTimeout(command.Context(), f.duration)
 	defer cancel()
+	defer context.AfterFunc(workerContext, cancel)()
 	type observation struct {
 		partition id.Partition
 		number    id.ConfigurationNumber

@@ -1816,7 +1816,7 @@ func (x *Change) GetPurged() bool {
 
 type SinkEffect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same on every attempt, and different for every other effect.
+	// The same on every attempt, and different for every other effect, unless both have one business key.
 	IdempotencyKey string `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Payload        []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// That of the step that emitted the effect.

@@ -77,7 +77,7 @@ export type OutputOf<W extends WorkflowReference, M extends MethodName<W>> = Awa
 
 /** A committed effect. */
 export interface SinkEffect<Payload> {
-  /** The same on every attempt, and different for every other effect. */
+  /** The same on every attempt, and different for every other effect that does not share its business key. */
   idempotencyKey: string;
   workflowType: string;
   workflowId: string;

@@ -257,3 +257,13 @@ func TestListeningBeyondLoopbackRequiresTLS(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyEndsOnceItsWorkerIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, func(*securedCluster) {})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	arguments := append(c.issueCertificate(t, "ops", "--grant", "admin").listFlags(), "--endpoints", c.node.Address, "verify", "--workflows", "1", "--duration", "1h")
+	output, _ := exec.CommandContext(ctx, harness.GetBinary(), arguments...).CombinedOutput()
+	checkText(t, "verify", string(output), "run the worker for --workflows")
+}

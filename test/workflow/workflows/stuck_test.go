@@ -88,7 +88,7 @@ func TestStuckWorkflowsAreReportedListedAndRetried(t *testing.T) {
 	f.waitForStuckCount("parked\n", len(workflowIDs))
 	f.waitForWorkflowProblem(problem.WorkflowsParked)
 	isHandlerFixed.Store(true)
-	testutil.RequireEqual(t, f.runTimedCommand("workflow retry --stuck"), fmt.Sprintf("Resumed %d workflows\n", len(workflowIDs)))
+	testutil.RequireEqual(t, f.runTimedCommand("workflow retry --stuck"), fmt.Sprintf("Resumed %d workflows of table \"default\"\n", len(workflowIDs)))
 	f.waitForWorkflowProblem(problem.EffectsStuck)
 	f.waitForStuckCount("failing effects (bank)", len(workflowIDs))
 	isSinkFixed.Store(true)

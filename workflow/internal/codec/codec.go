@@ -143,5 +143,10 @@ func (c *Codec) decodeValue(data []byte, pointer any, options json.Options) erro
 		}
 		return fmt.Errorf("it is empty, but type %v requires a JSON value", c.valueType)
 	}
-	return json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), pointer, options) // Some editors start a file with a byte order mark.
+	err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), pointer, options) // Some editors start a file with a byte order mark.
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
+		// The library's text describes the field's name as a JSON string that cannot be unmarshalled.
+		return fmt.Errorf("type %v has no field for %s: %w", c.valueType, semantic.JSONPointer, json.ErrUnknownName)
+	}
+	return err
 }

@@ -164,7 +164,7 @@ func TestLossyInputsAreRefused(t *testing.T) {
 		Tags  []string
 	}
 	for input, expected := range map[string]string{
-		`{"amount_cents":500}`:   "amount_cents",
+		`{"amount_cents":500}`:   "has no field for /amount_cents",
 		``:                       "it is empty",
 		`null`:                   "null would become",
 		`{"cents":null}`:         "null would become",
