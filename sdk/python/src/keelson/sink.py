@@ -17,7 +17,8 @@ class Effect(Generic[Payload]):
     """One attempt to deliver a committed effect. The annotation of the sink's parameter decodes payload.
 
     Attributes:
-        idempotency_key: The same on every attempt, and different for every other effect that does not share its business key.
+        idempotency_key: The same on every attempt, and different for every other effect that does not share its
+            business key.
         metadata: That of the step that emitted the effect.
         failure_count: The number of consecutive failed attempts before this one.
         deadline: For a request, the value of time.monotonic() at which it times out.
