@@ -39,7 +39,7 @@ type Delay struct {
 	MeanBacklog time.Duration
 	// LossPercent is the part of the recent samples in which TCP reacted to a full queue, or 0 after a single one.
 	LossPercent int
-	// WasCongested is true for congestionMemory after minCongestedBacklog or a LossPercent. A cut link has neither.
+	// WasCongested is true for congestionMemory after minCongestedBacklog or repeated losses of any kind. A cut link has neither.
 	WasCongested bool
 }
 
@@ -109,11 +109,26 @@ type linkMeter struct {
 	acknowledgedBytes uint64
 	// activeUntil is ShedDelay after the latest acknowledgement.
 	activeUntil                 time.Duration
-	lossPercent                 float64
+	losses, queueLosses         sampleShare
 	meanBacklog, congestedUntil time.Duration
 	// lossRatio is the moving average of the lost segments, up to the counters segmentCount and lostCount.
 	lossRatio               float64
 	segmentCount, lostCount uint32
+}
+
+// sampleShare is the moving average of a condition, in percent.
+type sampleShare float64
+
+// addSample returns the share, or 0 if a single sample explains it.
+func (s *sampleShare) addSample(isTrue bool) int {
+	*s -= *s / meanSampleCount
+	if isTrue {
+		*s += 100 / meanSampleCount
+	}
+	if percent := int(*s); percent > 100/meanSampleCount {
+		return percent
+	}
+	return 0
 }
 
 type mark struct {
@@ -144,17 +159,12 @@ func (m *linkMeter) addSample(now time.Duration, state transport.OutputState) (d
 		delay.Backlog = now - m.marks[0].time
 		delay.LiveBacklog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
 	}
-	m.lossPercent -= m.lossPercent / meanSampleCount
 	m.updateLossRatio(state)
-	if state.IsWindowReduced || state.IsRecovering && m.lossRatio > minCongestedLossRatio {
-		m.lossPercent += 100 / meanSampleCount
-	}
-	if percent := int(m.lossPercent); percent > 100/meanSampleCount {
-		delay.LossPercent = percent
-	}
+	delay.LossPercent = m.queueLosses.addSample(state.IsWindowReduced || state.IsRecovering && m.lossRatio > minCongestedLossRatio)
+	hasLosses := m.losses.addSample(state.IsWindowReduced || state.IsRecovering) != 0
 	m.meanBacklog += (delay.LiveBacklog - m.meanBacklog) / meanSampleCount
 	delay.MeanBacklog = m.meanBacklog.Truncate(time.Millisecond)
-	if (delay.MeanBacklog >= minCongestedBacklog || delay.LossPercent != 0) && now < m.activeUntil {
+	if (delay.MeanBacklog >= minCongestedBacklog || hasLosses) && now < m.activeUntil {
 		m.congestedUntil = now + congestionMemory
 	}
 	delay.WasCongested = now < m.congestedUntil
