@@ -27,6 +27,9 @@ const (
 	// maxGrowth congestionMemory after the latest cut.
 	limitIncrement, maxGrowth = 0.05, 0.5
 	congestionMemory          = time.Second
+	// Losses that last for lossProbeDuration at minWindowLimit have another cause than the calls. They are then ignored
+	// until none has been reported for foreignLossMemory.
+	lossProbeDuration, foreignLossMemory = 2 * time.Second, 10 * time.Second
 	// congestedLocateInterval separates the locate requests on a congested connection.
 	congestedLocateInterval = time.Second
 )
@@ -50,6 +53,8 @@ type Window struct {
 	// congestedUntil is congestionMemory after the expected end of the latest round with a cut or a pause.
 	congestedUntil time.Duration
 	nextLocateTime time.Duration
+	// lossProbeStart is the time of the last sample above minWindowLimit or without losses.
+	lossProbeStart, foreignLossUntil time.Duration
 }
 
 // RoundSample describes a response.
@@ -115,8 +120,23 @@ func (s *RoundSample) computeLoad(queueDelay time.Duration) (load, floor float64
 	return max(reportedLoad, float64(queueDelay)/float64(target)), floor
 }
 
+// classifyLosses reports whether no cut can end the reported losses, as on a faulty link.
+func (w *Window) classifyLosses(now time.Duration, lossPercent int) (isForeign bool) {
+	hasLosses := lossPercent > lossTargetPercent
+	if !hasLosses || w.limit > minWindowLimit {
+		w.lossProbeStart = now
+	}
+	if hasLosses && (now < w.foreignLossUntil || now-w.lossProbeStart > lossProbeDuration) {
+		w.foreignLossUntil = now + foreignLossMemory
+	}
+	return now < w.foreignLossUntil
+}
+
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
+	if w.classifyLosses(now, sample.LossPercent) {
+		sample.LossPercent = 0
+	}
 	// A delay that remains at the lowest limit without a report is that of the path.
 	isUncongested := w.limit == maxWindowLimit || w.limit <= minUnreportedLimit && !sample.WasCongested
 	base := w.base.addSample(now, sample.NetworkDelay, isUncongested)

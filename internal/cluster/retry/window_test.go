@@ -312,6 +312,19 @@ func TestPathAboveHalfOfTimeoutEndsLimit(t *testing.T) {
 	testutil.RequireValue(t, "the limit 3 s after a reconnection without any earlier response", reconnected.limit, maxWindowLimit)
 }
 
+// Random loss keeps TCP in its recovery for a constant part of the time, whatever the load.
+func TestRandomLossLeavesRoomForUsualCalls(t *testing.T) {
+	w, lossy := MakeWindow(), RoundSample{LossPercent: 30, WasCongested: true}
+	now := addRounds(&w, 0, 100, lossy)
+	for range 500 {
+		if now = addRounds(&w, now, 1, lossy); !w.HasRoom(now, 15) {
+			t.Fatalf("the limit is %v after %v without any queue, expected at least 16", w.limit, now)
+		}
+	}
+	addRounds(&w, addRounds(&w, now, 110, RoundSample{}), 20, RoundSample{LossPercent: 50})
+	testutil.RequireValue(t, "the limit after new losses", w.limit, minWindowLimit)
+}
+
 func TestOnlyCongestedConnectionLimitsLocates(t *testing.T) {
 	w := MakeWindow()
 	now := addRounds(&w, 0, 20, RoundSample{LossPercent: 50})
