@@ -24,8 +24,9 @@ const (
 	// meanSampleCount is the inverse weight of one sample in a moving average.
 	meanSampleCount = 10
 	// A faulty link loses some of its segments at any load, and a full queue many. So TCP's recovery indicates congestion only
-	// above minCongestedLossRatio, which is averaged over about meanSegmentCount segments.
-	minCongestedLossRatio, meanSegmentCount = 0.05, 512
+	// above minCongestedLossRatio, which is averaged over about meanSegmentCount segments. New losses count as congestion until
+	// that is disproved, because an overload must be cut at once: their average starts with initialSegmentCount lossy segments.
+	minCongestedLossRatio, meanSegmentCount, initialSegmentCount = 0.05, 512, 64
 )
 
 // Delay describes the queues on the way to a peer.
@@ -111,8 +112,8 @@ type linkMeter struct {
 	activeUntil                 time.Duration
 	losses, queueLosses         sampleShare
 	meanBacklog, congestedUntil time.Duration
-	// lossRatio is the moving average of the lost segments, up to the counters segmentCount and lostCount.
-	lossRatio               float64
+	// lossRatio is the moving average of the lost segments, up to the counters segmentCount and lostCount. It has lossWeight segments.
+	lossRatio, lossWeight   float64
 	segmentCount, lostCount uint32
 }
 
@@ -136,12 +137,15 @@ type mark struct {
 	endOffset uint64
 }
 
-func (m *linkMeter) updateLossRatio(state transport.OutputState) {
+func (m *linkMeter) updateLossRatio(now time.Duration, state transport.OutputState) {
 	// The counters wrap around. LostCount falls if a retransmission was needless.
-	if sentCount := float64(state.SegmentCount - m.segmentCount); sentCount != 0 {
-		lostCount := float64(int32(state.LostCount - m.lostCount))
-		m.lossRatio = max(m.lossRatio+(lostCount-m.lossRatio*sentCount)/max(sentCount, meanSegmentCount), 0)
-		m.segmentCount, m.lostCount = state.SegmentCount, state.LostCount
+	sentCount, lostCount := float64(state.SegmentCount-m.segmentCount), float64(int32(state.LostCount-m.lostCount))
+	m.segmentCount, m.lostCount = state.SegmentCount, state.LostCount
+	if now >= m.congestedUntil {
+		m.lossRatio, m.lossWeight = 2*minCongestedLossRatio, initialSegmentCount
+	} else if sentCount != 0 {
+		m.lossWeight = min(m.lossWeight+sentCount, meanSegmentCount)
+		m.lossRatio = max(m.lossRatio+(lostCount-m.lossRatio*sentCount)/max(sentCount, m.lossWeight), 0)
 	}
 }
 
@@ -159,7 +163,7 @@ func (m *linkMeter) addSample(now time.Duration, state transport.OutputState) (d
 		delay.Backlog = now - m.marks[0].time
 		delay.LiveBacklog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
 	}
-	m.updateLossRatio(state)
+	m.updateLossRatio(now, state)
 	delay.LossPercent = m.queueLosses.addSample(state.IsWindowReduced || state.IsRecovering && m.lossRatio > minCongestedLossRatio)
 	hasLosses := m.losses.addSample(state.IsWindowReduced || state.IsRecovering) != 0
 	m.meanBacklog += (delay.LiveBacklog - m.meanBacklog) / meanSampleCount

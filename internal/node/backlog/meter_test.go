@@ -97,7 +97,7 @@ func TestRandomLossIsNoCongestion(t *testing.T) {
 			}
 			state.AcknowledgedBytes += 1000
 			delay, _ := meter.addSample(time.Duration(index)*sampleInterval, state)
-			isReported = isReported || delay.LossPercent != 0
+			isReported = isReported || index >= 100 && delay.LossPercent != 0
 		}
 		testutil.RequireValue(t, fmt.Sprintf("a report with a loss of %d%%", lossPercent), isReported, expectedIsReported)
 	}
