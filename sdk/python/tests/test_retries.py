@@ -378,3 +378,19 @@ def test_require_existing_reaches_no_node_that_ignores_it(is_old_node: bool) -> 
     assert [called_type == "order" for called_type in called_types] == (
         [False, False] if is_old_node else [False, True, True]
     )
+
+
+@pytest.mark.parametrize("code", [Code.UNAVAILABLE, Code.RESOURCE_EXHAUSTED])
+def test_failed_check_of_require_existing_leaves_outcome_of_request_id_unknown(code: Code) -> None:
+    def answer_call(_: bytes, context: Any) -> bytes:
+        context.set_trailing_metadata([("keelson-outcome", "not-applied")])
+        context.abort(code, "the partition has no primary")
+        return b""
+
+    method: keelson.Method[None, None] = keelson.Method("order", "pay", None)
+    with (
+        serve_methods({"Call": answer_call}) as endpoint,
+        keelson.Client([endpoint], timeout_seconds=0.3) as client,
+        pytest.raises(keelson.OutcomeUnknownError, match="request payment-1"),
+    ):
+        client.call(method, "id", request_id="payment-1", require_existing=True)

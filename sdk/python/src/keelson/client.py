@@ -15,7 +15,7 @@ from google.protobuf.message import Message
 from keelson import items
 from keelson._codec import NO_INPUT, decode_value, encode_value
 from keelson._invoker import Invoker, Request
-from keelson.connection import Connector, Credentials
+from keelson.connection import CREDENTIAL_CODES, Connector, Credentials
 from keelson.errors import KeelsonError, NotFoundError, OutcomeUnknownError
 from keelson.items import Condition, Item, Mutation, check_string
 from keelson.method import Input, Method, Output, check_metadata
@@ -27,6 +27,7 @@ _STORE = "/keelson.v1.StoreService/"
 _WORKFLOWS = "/keelson.v1.WorkflowService/"
 _MAX_WRITE_LIST_LENGTH = 1000
 _PROBE_TYPE = "keelson.require-existing-probe"
+_PROBE_REFUSAL_CODES = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.NOT_FOUND, *CREDENTIAL_CODES)
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -276,7 +277,14 @@ class Client:
         client = self
         if require_existing and not self._accepts_require_existing.is_set():
             deadline = time.monotonic() + self._timeout_seconds
-            self._probe_require_existing(workflow_id)
+            try:
+                self._probe_require_existing(workflow_id)
+            except KeelsonError as error:
+                if request_id is None or error.code in _PROBE_REFUSAL_CODES:
+                    raise
+                # An earlier call with request_id may have been applied.
+                code = error.code if error.code == grpc.StatusCode.DEADLINE_EXCEEDED else grpc.StatusCode.UNAVAILABLE
+                raise OutcomeUnknownError(code, error.message, request_id) from error
             client = self.with_options(timeout_seconds=max(deadline - time.monotonic(), 0.001))
         output = client._invoke(_WORKFLOWS + "Call", request, workflow_pb2.CallResponse).output
         if method.output_type in (None, type(None)):
