@@ -18,11 +18,11 @@ import (
 const (
 	// Bounds on a delivery. A larger change is delivered alone.
 	maxDeliveryChanges, maxDeliveryBytes = 1024, 1 << 20
-	// DeliveryTimeout is the time after which a delivery without a result has failed.
-	DeliveryTimeout = 30 * time.Second
-	// StartTimeout is the time within which a worker must start a delivery, or DeliveryTimeout if the previous one has failed.
+	// DeliveryTimeout is the time after which a delivery without a result has failed, and within which a worker must start it.
 	// A delivery that the node has given up may hold changes that a purge has hidden since, so that purge waits until then.
-	StartTimeout = 5 * time.Second
+	DeliveryTimeout = 30 * time.Second
+	// With less than minStartTimeout left of maxStartDelay, an attempt confirms its primary again.
+	minStartTimeout = 5 * time.Second
 	// deliveryInterval separates the starts of two attempts unless the first was full, so that a busy partition sends batches.
 	deliveryInterval = 20 * time.Millisecond
 	// maxBackoff bounds the wait after failed deliveries, and maxLossBackoff that after deliveries that lost their workers.
@@ -284,7 +284,7 @@ func (a *attempt) prepareDelivery() {
 	if r.attempt != a {
 		return
 	}
-	if a.latestStartTime-r.feed.jobs.GetTime() < StartTimeout {
+	if a.latestStartTime-r.feed.jobs.GetTime() < minStartTimeout {
 		r.advanceCursor(r.cursor, 0)
 		return
 	}
@@ -355,10 +355,7 @@ func (a *attempt) sendDelivery(member *dispatch.Member, selected selection) {
 	f.engine.dispatcher.StartTask(&a.Task)
 	var workerDeadline int64
 	if len(selected.changes) > 0 {
-		timeout := StartTimeout
-		if r.failureCount > 0 {
-			timeout = min(DeliveryTimeout, a.latestStartTime-f.jobs.GetTime())
-		}
+		timeout := min(DeliveryTimeout, a.latestStartTime-f.jobs.GetTime())
 		a.startDeadline, workerDeadline = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
 	}
 	a.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{{

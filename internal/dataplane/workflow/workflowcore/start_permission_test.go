@@ -231,13 +231,13 @@ func TestPurgeWaitsForDeadlineOfAbandonedDeliveryOfChanges(t *testing.T) {
 	f.advanceTime(time.Minute)
 
 	f.putValues("x=secret")
-	testutil.RequireValue(t, "the deadline", f.takeDelivery().RequestDeadlineUs, (f.now + feed.StartTimeout + time.Second).Microseconds())
+	testutil.RequireValue(t, "the deadline", f.takeDelivery().RequestDeadlineUs, (f.now + feed.DeliveryTimeout + time.Second).Microseconds())
 	f.service.RemoveWorker(1)
 	f.putValues("y=2")
 	f.purgeKey("x")
 	f.putValues("x=later")
 	f.addConsumer()
-	testutil.RequireValue(t, "the changes before the deadline", f.consumeChanges(feed.StartTimeout - 100*time.Millisecond)["a"], "y=2")
+	testutil.RequireValue(t, "the changes before the deadline", f.consumeChanges(feed.DeliveryTimeout - 100*time.Millisecond)["a"], "y=2")
 	f.expectChanges("x=purged x=later")
 }
 
