@@ -8,7 +8,7 @@ after half of their timeout, or at once. A pause of the host, a longer path and 
 The goal: a call fails for overload only while a node is overloaded, and an overload ends with its cause.
 
 An independent test then found four regressions. [The resumed calls' limit is deleted](bugs/resume-limit-refused-slow-calls.md), [a stall is withheld only for a congested quorum](bugs/withheld-stall-kept-cut-off-primary.md),
-[the base delay follows a longer path](bugs/distant-client-stayed-at-four-calls.md), and [random loss is open](bugs/random-loss-throttles-calls.md). The figures below precede that.
+[the base delay follows a longer path](bugs/distant-client-stayed-at-four-calls.md), and [random loss is told from a full queue](bugs/random-loss-throttles-calls.md). Another found [a fault on full uplinks](bugs/full-uplink-lost-goodput.md). The figures below precede that.
 
 ## Designs
 
@@ -116,7 +116,6 @@ A lowest limit of 4 instead of 16 calls for a shedding node gave 82%, with more 
 
 ## Still open
 
-- An independent test overloaded a client's own uplink. Its goodput fell to 29 to 48% in four runs, where the client of 0.5.0 kept 100%. The likely cause is the tolerated queue of half the timeout; that was not traced.
 - The 2 s of `was_congested` and a path that has just grown can still throttle a client to one call, as in the first table. The base delay now follows a path within 10 s, which was added after those runs.
 - With a few calls on each of hundreds of connections, no window is full after a heal, so new calls cannot pass the old ones. On 500 machines that were 80% busy, 0.8% of the calls of the next 5 s failed, half of them in the first second.
   The cluster served 1.5 times its usual rate for 3 s. That run had the reports, but not the last two kept steps. A limit across a client's connections was not tried.

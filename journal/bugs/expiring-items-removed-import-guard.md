@@ -12,4 +12,6 @@ Only if none exists does it require the absence of all, which no expiry can viol
 
 **Test.** `TestWriteOfShortLivedItemsKeepsItsGuardWhileAnotherItemChanges` checks the conditions and the number of reads. The finder's proxy holds the ninth attempt, which no longer occurs, so it was set to hold the second.
 
-**Still open.** A further independent test showed that the fix is incomplete. If items expire in the order of their keys, `findPresentItem` picks the next to expire, and after 8 conflicts the write has no guard. Reading the longest-lived item first is untried.
+**A further independent test** showed that this was incomplete. If items expire in the order of their keys, the first present one is always the next to expire, and after 8 conflicts the write had no guard.
+A conflict by expiry now does not count, since each version expires only once. After any conflict the write takes another item, in a random order, so one contended item no longer removes the guard either.
+That costs one more read for each conflict. `TestWriteKeepsItsGuardWhileEachGuardExpires` and `TestWriteTakesAnotherGuardBesideContendedItem` show both.

@@ -105,7 +105,7 @@ func (s *stream) SendToWorker(_ dispatch.WorkerID, batch *keelsonv1.NodeBatch) {
 	s.wake.Notify()
 }
 
-func (s *stream) SendTransfer(transferID uint64, _ *wire.Table, request *wire.TransferRequest) {
+func (s *stream) SendTransfer(transferID uint64, _ *wire.Table, request *wire.TransferRequest, _ bool) {
 	h := s.harness
 	s.deferInvocation(workflowcore.MethodTransfer, request, func(response *wire.Response) {
 		result := &wire.TransferResponse{Error: response.Message}

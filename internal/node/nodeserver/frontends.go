@@ -28,7 +28,7 @@ func (n *node) createFrontEnds() {
 	})
 	n.hub = workerhub.New(workerhub.Config{
 		Node: n.id, RunOnShards: n.runOnWorkflowServices, PostToShards: n.postToWorkflowServices, Logger: n.logger, Registerer: n.registry,
-		FindTable: n.findTable, CopyLeaves: n.copyLeaves, GetTime: n.coreClock.GetTime,
+		FindTable: n.findTable, CopyLeaves: n.copyLeaves, FindPartition: n.findPartition, GetTime: n.coreClock.GetTime,
 		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendDiscoveryRequest: func(to id.Node, request *wire.WorkerDiscoveryRequest) {
 			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
@@ -51,6 +51,15 @@ func (n *node) findTable(name string) (found *wire.Table) {
 func (n *node) copyLeaves(tableID id.Table) (leaves layout.Leaves) {
 	n.control.ReadRouting(func(table *routing.Table) { leaves = table.GetLeaves(tableID).Clone() })
 	return leaves
+}
+
+func (n *node) findPartition(tableID id.Table, partitionKey string) (partition id.Partition) {
+	n.control.ReadRouting(func(table *routing.Table) {
+		if table.GetTable(tableID) != nil {
+			partition = id.MakePartition(tableID, table.GetLeaves(tableID).FindKey(partitionKey))
+		}
+	})
+	return partition
 }
 
 // isSplitInRouting also knows of the splits on other nodes, whose children may have moved here.

@@ -18,7 +18,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
@@ -46,6 +45,8 @@ type Config struct {
 	FindTable func(name string) *wire.Table
 	// CopyLeaves returns those of a table in the routing table.
 	CopyLeaves func(table id.Table) layout.Leaves
+	// FindPartition returns the leaf of partitionKey in the routing table.
+	FindPartition func(table id.Table, partitionKey string) id.Partition
 	// SendDiscoveryRequest sends request to another node in a WORKER frame, whose payload that node passes to HandleDiscoveryRequest.
 	SendDiscoveryRequest func(to id.Node, request *wire.WorkerDiscoveryRequest)
 	// Invoke runs an idempotent wire.Request.Workflow invocation on the primary of workflowID, until ctx ends.
@@ -74,6 +75,7 @@ type Hub struct {
 	wake     wait.Signal
 	metrics  *metrics
 	problems *problemTracker
+	outages  outageSet
 
 	// sessions maps an dispatch.WorkerID to its *session.
 	sessions      sync.Map
@@ -254,27 +256,4 @@ func (o *output) RequestWorker(table string, pool record.PoolKey) {
 	}
 	o.hub.problems.recordWorkerRequest(demand)
 	o.hub.addDemand(demand)
-}
-
-func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest) {
-	go o.hub.runTransfer(transferID, table.Name, request)
-}
-
-func (h *Hub) runTransfer(transferID uint64, table string, request *wire.TransferRequest) {
-	ctx, cancel := context.WithTimeout(h.lifetime, outbox.TransferTimeout*4/5)
-	defer cancel()
-	response := &wire.TransferResponse{}
-	body, err := request.MarshalVT()
-	if err == nil {
-		body, err = h.config.Invoke(ctx, table, request.Id, workflowcore.MethodTransfer, body)
-	}
-	if err == nil {
-		err = response.UnmarshalVT(body)
-	}
-	if err != nil {
-		response = &wire.TransferResponse{Error: err.Error()}
-	}
-	h.config.PostToShards(1<<dispatch.GetShardIndex(transferID), func(service *workflowcore.Service) {
-		service.FinishTransfer(transferID, response)
-	})
 }

@@ -221,7 +221,7 @@ func (o workflowOutput) SendToWorker(workerID dispatch.WorkerID, batch *keelsonv
 }
 
 // SendTransfer makes one attempt, at the primary in the node's routing table.
-func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer *wire.TransferRequest) {
+func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer *wire.TransferRequest, _ bool) {
 	w := o.world
 	isFinished := false
 	finish := func(response *wire.TransferResponse) {

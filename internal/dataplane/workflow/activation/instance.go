@@ -17,6 +17,9 @@ import (
 // MaxUncommittedBytes is the size of a partition's uncommitted steps above which no step starts.
 const MaxUncommittedBytes = 8 << 20
 
+// TimeSlice is the time after which a workflow with further messages gives its permit to work that waits in the schedule.
+const TimeSlice = time.Second
+
 // Instance is a workflow in memory: an entry of the live table. It selects the workflow's next task.
 type Instance struct {
 	record.Workflow
@@ -42,8 +45,9 @@ type Instance struct {
 	calls  callQueue
 	inbox  inbox
 	timers timerSet
-	// permit is held while the instance runs messages or timers.
-	permit dispatch.Permit
+	// permit is held from permitTime on, while the instance runs messages or timers.
+	permit     dispatch.Permit
+	permitTime time.Duration
 	// runWaitLink waits for a worker with a Run function, and waitLink for anything else.
 	waitLink, runWaitLink intrusive.Link[dispatch.Waiter]
 	tableLink, idleLink   intrusive.Link[*Instance]
@@ -125,7 +129,33 @@ func (w *Instance) unload() {
 	w.table.removeInstance(w)
 }
 
-func (w *Instance) acquirePermit() { w.pool.AcquirePermit(&w.permit, w.table.schedule) }
+func (w *Instance) acquirePermit() {
+	if !w.permit.IsLinked() {
+		w.permitTime = w.table.jobs.GetTime()
+	}
+	w.pool.AcquirePermit(&w.permit, w.table.schedule)
+}
+
+// yieldPermit follows a step. It reports whether it has moved the workflow's next message to the end of the schedule.
+// Otherwise, inboxes that never become empty could hold all permits.
+func (w *Instance) yieldPermit() (hasYielded bool) {
+	if !w.pool.IsContended() || !w.permit.IsLinked() || w.table.jobs.GetTime()-w.permitTime < TimeSlice {
+		return false
+	}
+	next := w.Control
+	hasOtherWork := w.isBusy() || w.calls.getFirst() != nil || len(w.timers.due) > 0 || w.needsRun()
+	if hasOtherWork || next.InboxTail == 0 || next.HasFailures() || w.isBlocked(false) {
+		return false
+	}
+	if next.WakeTime = max(w.Partition.GetAge(), 1); next != w.Control {
+		w.proposeControl(next)
+	}
+	w.scheduleEntry(next.WakeTime, "")
+	w.reservation.Release()
+	w.pool.ReleasePermit(&w.permit)
+	w.Retain()
+	return true
+}
 
 // ResumeWork implements dispatch.Waiter.
 func (w *Instance) ResumeWork() { w.Advance() }

@@ -52,7 +52,9 @@ func (e *Engine) handleResult(sender *dispatch.Worker, result *keelsonv1.TaskRes
 		finished.finishStep(result)
 		e.freeTasks.ReleaseObject(finished, maxFreeObjects)
 	}
-	workflow.Advance()
+	if !workflow.yieldPermit() {
+		workflow.Advance()
+	}
 }
 
 // prepareResult returns false if the result of a live task is handled again later, or is discarded.

@@ -88,6 +88,8 @@ type Pool struct {
 
 	failureCount int
 	pausedUntil  time.Duration
+	// contendedUntil is SweepInterval after the last resumption of dueQueues.
+	contendedUntil time.Duration
 }
 
 // FindPool returns nil if the pool has no work in memory.
@@ -135,6 +137,9 @@ func (p *Pool) Release() {
 // GetKey returns the workflow type or the sink.
 func (p *Pool) GetKey() record.PoolKey { return p.key }
 
+// IsForRetries reports whether the pool holds the outboxes whose last delivery has failed.
+func (p *Pool) IsForRetries() bool { return p.isForRetries }
+
 func (p *Pool) includeInSweeps() {
 	if !p.sweepLink.IsIn(&p.dispatcher.sweptPools) {
 		p.dispatcher.sweptPools.PushLink(&p.sweepLink, p)
@@ -151,6 +156,11 @@ func (p *Pool) HasCapacity() bool {
 		return false
 	}
 	return permitCount+permitMargin <= MaxPermits && !p.LacksWorker() && d.config.Now() >= p.pausedUntil
+}
+
+// IsContended reports whether due work waits in the schedule. A queue that has just been resumed may have more of it.
+func (p *Pool) IsContended() bool {
+	return p.dueQueues.GetLength() > 0 || p.contendedUntil != 0 && p.dispatcher.config.Now() < p.contendedUntil
 }
 
 // AcceptsNewWork reports whether work may start without a pass through the schedule, and overtake no earlier work.
@@ -246,6 +256,7 @@ func (p *Pool) requestWorker() {
 
 func (p *Pool) resumeQueues() {
 	if p.dueQueues.GetLength() > 0 && p.HasCapacity() {
+		p.contendedUntil = p.dispatcher.config.Now() + SweepInterval
 		for due := range p.dueQueues.IterateValues() {
 			due.ResumeWork()
 		}

@@ -92,7 +92,7 @@ func (d *delivery) sendTransfer(effects []*wire.StoredMessage) {
 		Messages: effects,
 		TableId:  uint64(records.GetID().GetTable()), CutEpoch: records.Counters.CutMark.Epoch,
 		NextVersion: records.GetNextVersion(),
-	})
+	}, !d.outbox.pool.IsForRetries())
 }
 
 // confirmPrimary calls sendToSink once a quorum has confirmed the primary.

@@ -186,8 +186,8 @@ func (o *outbox) finishDelivery(deliveredCount uint32, failure string) {
 		o.removeEffects(batch, stored.Control, deliveredCount)
 	}
 	hasFailed := deliveredCount < o.sentCount && (deliveredCount == 0 || failure != "")
-	// A sender that never runs out of messages must not keep the others from the receiver.
-	mustYield := o.receiver != nil && o.receiver.queue != nil
+	// A sender that never runs out of messages must not keep the others from the receiver, or from the pool's permits.
+	mustYield := o.receiver != nil && o.receiver.queue != nil || deliveredCount > 0 && o.pool.IsContended()
 	switch {
 	case stored.CountEffects() == 0:
 		o.sender.deleteOutbox(batch, stored)

@@ -110,7 +110,7 @@ func (s *Sender) RequestErasure(sender, purged record.Key, done func(succeeded b
 	s.engine.transport.SendTransfer(request.ID, s.records.GetTable(), &wire.TransferRequest{
 		Type: sender.Type, Id: sender.ID, SenderType: purged.Type, SenderId: purged.ID,
 		TableId: uint64(s.records.GetID().GetTable()), IsErasure: true,
-	})
+	}, false)
 }
 
 // HandleErasure handles a valid request of RequestErasure. A message that is still in the outbox may have arrived, so its

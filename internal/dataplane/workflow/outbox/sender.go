@@ -23,7 +23,8 @@ import (
 type Transport interface {
 	// SendTransfer sends request to the primary of the workflow request.Id in table, and must not call back. The result is
 	// passed to FinishTransfer; if none arrives, the transfer is retried.
-	SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest)
+	// A first attempt may fail at once if that partition is unavailable, because its budget is shared with other partitions.
+	SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest, isFirstAttempt bool)
 }
 
 // Stats holds the counters of an Engine.

@@ -108,7 +108,7 @@ func (f *fixture) SendToWorker(worker dispatch.WorkerID, batch *keelsonv1.NodeBa
 	f.outcomes, f.cancelledIDs = append(f.outcomes, batch.StepOutcomes...), append(f.cancelledIDs, batch.CancelledIds...)
 }
 
-func (f *fixture) SendTransfer(transferID uint64, _ *wire.Table, request *wire.TransferRequest) {
+func (f *fixture) SendTransfer(transferID uint64, _ *wire.Table, request *wire.TransferRequest, _ bool) {
 	f.transfers = append(f.transfers, sentTransfer{transferID, request})
 }
 

@@ -1,0 +1,60 @@
+package workflowcore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func TestBusyInboxesStarveNoTimerOrMessage(t *testing.T) {
+	const busyCount, messageCount = dispatch.MaxPermits - 200, 6
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("timer", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("timer", time.Second/2)}})
+	handleRequest := func(workflowID, input string) { f.submitRequest(makeSend(workflowID, input)) }
+	for index := range busyCount * messageCount {
+		handleRequest(fmt.Sprint(index%busyCount), fmt.Sprint(index/busyCount))
+	}
+	handleRequest("message", "message")
+	stepCounts, roundsByID := map[string]int{}, map[string]int{}
+	for round := 0; round == 0 || len(f.tasks) > 0; round++ {
+		f.advanceTime(activation.TimeSlice)
+		batch := &keelsonv1.WorkerBatch{}
+		for _, sent := range f.tasks {
+			if input := string(sent.Input); input != sent.WorkflowId {
+				testutil.RequireValue(t, "the input of workflow "+sent.WorkflowId, input, fmt.Sprint(stepCounts[sent.WorkflowId]))
+			}
+			stepCounts[sent.WorkflowId]++
+			roundsByID[sent.WorkflowId] = round
+			batch.Results = append(batch.Results, &keelsonv1.TaskResult{Id: sent.Id})
+		}
+		f.tasks = nil
+		f.service.HandleWorkerBatch(1, batch)
+		f.finishLoads()
+		f.advanceTime(0)
+	}
+	testutil.RequireValue(t, "the rounds of the timer and the message", [2]int{roundsByID["timer"], roundsByID["message"]}, [2]int{1, 1})
+	for index := range busyCount {
+		testutil.RequireValue(t, "the steps of a busy workflow", stepCounts[fmt.Sprint(index)], messageCount)
+	}
+}
+
+func TestBusyOutboxesStarveNoEffect(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	var busy []sentDelivery
+	for index := 0; index == len(busy); index++ {
+		f.runCall(fmt.Sprint(index), makeSinkResult("first"))
+		busy, f.deliveries = append(busy, f.deliveries...), nil
+	}
+	f.runCall(busy[0].WorkflowId, makeSinkResult("second"))
+	f.advanceTime(time.Millisecond)
+	f.finishDelivery(busy[0], 1)
+	f.advanceTime(time.Millisecond)
+	testutil.RequireValue(t, "the workflow of the next delivery", f.deliveries[0].WorkflowId, fmt.Sprint(len(busy)))
+}
