@@ -115,6 +115,7 @@ type Host struct {
 
 	// Totals over all primaries, for admission control.
 	unappliedBytes, waitingReadCount int
+	isolated                         isolatedPrimaries
 	// serviceLoadCount is the number of loads that services wait for, and serviceLoadDelay the duration of the latest one.
 	serviceLoadCount int
 	serviceLoadDelay time.Duration

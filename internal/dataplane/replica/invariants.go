@@ -9,7 +9,7 @@ import (
 // AssertInvariants panics if the state of the Host contradicts itself. It is valid after Flush, and visits every replica.
 func (h *Host) AssertInvariants() {
 	h.loadBudget.AssertInvariants()
-	var cachedBytes, unappliedBytes int
+	var cachedBytes, unappliedBytes, isolatedBytes int
 	for _, r := range h.replicas {
 		if violation := r.findViolation(); violation != "" {
 			panic(fmt.Sprintf("partition %v: broken invariant: %s (base %d, applied %d, commit %d, durable %d, last %d, promised %v)", r.partition,
@@ -20,7 +20,11 @@ func (h *Host) AssertInvariants() {
 		}
 		if r.role == rolePrimary {
 			unappliedBytes += r.primary.unappliedBytes
+			isolatedBytes += r.primary.isolation.countedBytes
 		}
+	}
+	if isolatedBytes != h.isolated.unappliedBytes {
+		panic(fmt.Sprintf("broken invariant: the isolated primaries have %d bytes, expected %d", h.isolated.unappliedBytes, isolatedBytes))
 	}
 	if cachedBytes != h.entryCache.GetCachedBytes() || unappliedBytes != h.unappliedBytes || h.waitingReadCount < 0 {
 		panic(fmt.Sprintf("broken invariant: the totals are %d cached bytes, %d unapplied bytes and %d waiting reads, expected %d, %d and at least 0",

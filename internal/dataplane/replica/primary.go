@@ -67,6 +67,7 @@ type Primary struct {
 	// writeWaitStart is the time of the last progress while entries are unapplied, and otherwise 0.
 	writeWaitStart time.Duration
 
+	isolation    isolation
 	throttle     writeThrottle
 	confirmation confirmation
 	clock        primaryClock
@@ -103,7 +104,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	p.verification = transfer.MakeVerification(&r.data)
 	p.loader.SetTable(r.partition.GetTable())
 	p.voterSetHash = hashVoterSet(command.NewVoters)
-	p.confirmation.primary, p.discarder.primary, p.splitter.primary = p, p, p
+	p.confirmation.primary, p.discarder.primary, p.splitter.primary, p.isolation.primary = p, p, p, p
 	r.setRole(rolePrimary)
 	r.primary = p
 	p.updateLoaderHorizon()
@@ -157,6 +158,9 @@ func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 func (p *Primary) addUnappliedBytes(byteCount int) {
 	p.unappliedBytes += byteCount
 	p.host.unappliedBytes += byteCount
+	if byteCount < 0 {
+		p.isolation.setCount(0)
+	}
 }
 
 // advanceCommit commits nothing before the term's ConfigChange entry is on a quorum: an entry of an earlier term that a
@@ -327,6 +331,7 @@ func (p *Primary) handleTick() {
 		isActive = f.handleTick() || isActive
 	}
 	p.evictEntries()
+	p.isolation.updateCount()
 	p.confirmation.hedgeRound()
 	p.verification.Continue()
 	if awaitsManager && h.now >= p.nextReadyResponse {

@@ -151,7 +151,7 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 // IsAtMemoryLimit implements partition.Primary.
 func (p *Primary) IsAtMemoryLimit() bool {
 	limitBytes := min(cmp.Or(p.host.config.UnappliedBytes, maxHostUnappliedBytes), maxHostUnappliedBytes)
-	return p.host.unappliedBytes > limitBytes || p.unappliedBytes > limitBytes/2
+	return p.unappliedBytes > limitBytes/2 || p.host.unappliedBytes > limitBytes && !p.isolation.hasAllowance(limitBytes)
 }
 
 // isBehind bounds the backlog in time, so that a slow disk sheds writes before it looks like a stall.
