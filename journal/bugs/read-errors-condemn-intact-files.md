@@ -17,10 +17,12 @@ repair made the other replicas read the same range, so the verdict spread. With 
 identity files, now need an operator, who deletes the two files. The operators of the simulator and of the promise tests now do that; both had required a start without it.
 The other choices were worse: a rebuild in place loses every row of a table with one replica, and a quarantine of the store costs its votes.
 
-**What remains.** If only pages of the WAL fail for 3 s at a start, while the disk reads other files, they count as damaged. The store is then quarantined
-with its files, and without another quorum the operator needs `force-recover --source`. A start that failed instead would need an operator for every lasting bad sector
-of a WAL, which today needs none. The right fix lets the manager take a quarantined store back once it reads, and was not built.
-`TestStoreServesAgainOnceItsWALReads` is expected to fail, and requires that the forced recovery returns every item.
+**An unreadable WAL.** If only pages of the WAL fail for 3 s at a start, while the disk reads other files, the store is quarantined. A start that failed instead would need an operator for every lasting bad sector.
+The node marks such a store, scans its WAL again, and restarts on it once that is complete (`nodeserver/unreadable_store.go`). The manager needed no change: it already admits a complete former store,
+whose replicas vote wherever they have not been replaced. That covers the case in which no repair is possible, such as one replica, or the same error on all nodes (`TestStoreServesAgainOnceItsWALReads`).
+
+**What remains.** A node has one store, so it does not return once a replica has been placed on the new one. A partition without another quorum then needs `force-recover --source`.
+The manager would have to import the former replica by itself, as the same member. `TestStoreServesAgainAfterItsSuccessorHasReplicas` is expected to fail, and requires that the forced recovery returns every item.
 
 **Tests.** `TestRangeThatWasUnreadableEverywhereIsServedAgain` (real nodes, one and three replicas, a restart), `TestReadErrorsLoseNoRow` and the others in
 `runengine/unreadable_test.go`, `TestLostRangeThatIsAlsoUnreadableStaysLost`, `TestFailureOfWholeDiskMakesNoFileUnreadable`.

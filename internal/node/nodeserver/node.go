@@ -134,6 +134,9 @@ func Run(ctx context.Context, config Config) error {
 	if cause == nil || n.core == nil {
 		return cause
 	}
+	if err := n.recordStopCause(cause); err != nil {
+		return err
+	}
 	if err := n.core.HandleStop(cause); err != nil {
 		return err
 	}
@@ -275,6 +278,7 @@ func (n *node) startBackgroundTasks(running context.Context, runTask func(func(c
 	})
 	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
 	go runTask(n.hub.Run)
+	n.scheduleRescan(minRescanDelay)
 }
 
 func (n *node) handOverPrimaries(ctx context.Context) {

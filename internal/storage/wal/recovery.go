@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
@@ -20,8 +21,9 @@ const (
 )
 
 // Open creates or recovers the log in directory and calls visit for each record, in order. A record is valid only
-// during its call. Open discards a torn tail, and returns ErrCorrupt if synced data is damaged. If it cannot tell
-// which, it discards the batch and calls MarkAsCopy. Every visited record is durable when Open returns.
+// during its call. Open discards a torn tail, and returns ErrCorrupt if synced data is damaged, with
+// medium.ErrUnreadable if that may be the cause. If it cannot tell which, it discards the batch and calls MarkAsCopy.
+// Every visited record is durable when Open returns.
 func Open(directory string, options Options, visit func(start id.Position, record []byte) error) (*Log, error) {
 	segments := &segmentSet{
 		fs:        cmp.Or[FS](options.FS, systemFS{}),
@@ -104,6 +106,11 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error, retryWhil
 	end = s.live[0].start
 	s.first.Store(uint64(end))
 	reader := segmentReader{identity: s.identity}
+	defer func() {
+		if errors.Is(err, ErrCorrupt) && reader.unreadableCount > 0 {
+			err = fmt.Errorf("%w: %w", err, medium.ErrUnreadable)
+		}
+	}()
 	for _, current := range s.live {
 		// A segment is created only after its predecessor is durable.
 		if current.start != end {

@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -86,13 +87,43 @@ func TestRangeThatWasUnreadableEverywhereIsServedAgain(t *testing.T) {
 	}
 }
 
+// quarantineUnreadableStores restarts nodes with a failing sector in each WAL.
+func (f *fixture) quarantineUnreadableStores(nodes ...*harness.Process) {
+	f.Kill(nodes...)
+	for _, node := range nodes {
+		testutil.RequireNoError(f.t, node.Disk.FailSector(slices.Min(node.ListStoreFiles("*.wal")), 0))
+	}
+	f.StartProcesses(nodes...)
+	for _, node := range nodes {
+		f.WaitForLogText(waitTimeout, node, harness.StoreQuarantineLogText)
+	}
+}
+
 func TestStoreServesAgainOnceItsWALReads(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " replicas"), func(t *testing.T) {
+			f := startFixture(t, nodeCount, 1, true)
+			f.quarantineUnreadableStores(f.ListNodes()...)
+			for _, node := range f.ListNodes() {
+				node.Disk.RestoreSectors()
+			}
+			f.requireKeys()
+		})
+	}
+}
+
+func TestStoreServesAgainAfterItsSuccessorHasReplicas(t *testing.T) {
 	f := startFixture(t, 1, 1, true)
 	node := f.ListNodes()[0]
-	f.Kill(node)
-	testutil.RequireNoError(t, node.Disk.FailSector(slices.Min(node.ListStoreFiles("*.wal")), 0))
-	f.StartProcesses(node)
-	f.WaitForLogText(waitTimeout, node, harness.StoreQuarantineLogText)
+	f.quarantineUnreadableStores(node)
+	f.WaitUntil(waitTimeout, "the new store takes a put", func() error {
+		_, _ = f.store.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "later", PartitionCount: 1, ReplicaCount: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := f.store.SelectTable("later").Put(ctx, "key", "", nil)
+		return err
+	})
 	node.Disk.RestoreSectors()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
