@@ -10,7 +10,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -488,17 +487,30 @@ func TestBurstDoesNotExhaustDiskThatFilledWhileIdle(t *testing.T) {
 
 func TestDeleteReachesOnlyFullVoter(t *testing.T) {
 	c := newTestCluster(t)
-	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
-	c.nodes[2].diskState = partition.DiskFull
+	full := c.nodes[2]
+	c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", 1000)), outcomeSucceeded)
+	full.diskState = partition.DiskFull
 	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
 	c.requireOutcome(c.putValue(0, "c", "1"), outcomeSucceeded)
+	c.advanceTime(time.Minute)
+	testutil.RequireValue(t, "the count of resets before the deletion", full.resetCount, 0)
 	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
 	c.advanceTime(time.Minute)
-	var violation error
-	if _, found := c.nodes[2].store.GetRows(testPartition).Get(makeKey("a")); found {
-		violation = errors.New("the full voter still has the item one minute after its deletion")
+	c.requireSameData(0, 2)
+	testutil.RequireValue(t, "the count of resets", full.resetCount, 1)
+}
+
+func TestFullVoterKeepsRowsThatDamagedPrimaryMayNeed(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", 1000)), outcomeSucceeded)
+	c.nodes[2].diskState = partition.DiskFull
+	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
+	for _, node := range c.nodes[:2] {
+		node.getReplica().data.Damage.AddRanges(keys.MakeKeyRange(makeKey("c")))
 	}
-	knownbug.ExpectFailure(t, violation)
+	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
+	c.advanceTime(time.Minute)
+	testutil.RequireValue(t, "the count of resets", c.nodes[2].resetCount, 0)
 }
 
 func TestFullLaggingVoterRefusesPromotion(t *testing.T) {
