@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -61,6 +62,25 @@ func TestRoutineDeletionOfManyBytesOnQuietShardFreesSpace(t *testing.T) {
 			runCleanup(shard)
 			testutil.RequireValue(t, "whether the files are freed", shard.db.RebalanceMemory() == 0, isFlushed)
 		}
+	}
+}
+
+func TestRecoveryOfOneShardOnFullDiskUsesMemoryOfAll(t *testing.T) {
+	const memoryBytes, valueBytes = 16 << 20, 64 << 10
+	disk := &runDisk{Disk: memdisk.New(), random: rand.New(rand.NewPCG(0, 0))}
+	db, model := disk.openStore(t, memoryBytes), newPartitionModel(0)
+	shards := []*Shard{db.NewShard(), db.NewShard(), db.NewShard(), db.NewShard()}
+	disk.Full = true
+	db.options.Sleep = func(time.Duration) { disk.Full = false }
+	var appliedBytes uint32
+	for ; disk.Full; appliedBytes += valueBytes {
+		var batch partition.Batch
+		batch.Put(binary.BigEndian.AppendUint32(slices.Clone(model.prefixes[2]), appliedBytes), make([]byte, valueBytes))
+		shards[0].Apply(model.id, batch, &wire.Progress{AppliedIndex: 1})
+		shards[0].WaitForCapacity()
+	}
+	if appliedBytes < memoryBytes || appliedBytes > 2*memoryBytes {
+		t.Fatalf("recovery has waited for space after %d bytes, expected %d to %d", appliedBytes, memoryBytes, 2*memoryBytes)
 	}
 }
 

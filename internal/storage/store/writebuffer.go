@@ -18,6 +18,9 @@ const (
 	// the whole budget and minOverloadBytes.
 	congestedPercent = 45
 	minOverloadBytes = 4 << 20
+	// During recovery on a full disk, those of all shards may take recoveryPercent of the store's memory. That is at most three
+	// quarters of the node's, and a checkpoint starts after at most half.
+	recoveryPercent = 150
 	// Commits no longer wait for Options.AwaitCore while those layers exceed urgentPercent.
 	urgentPercent = 15
 	// Copies pause while the uncommitted chunks of all shards exceed chunkBacklogPercent of the store's memory.
@@ -146,9 +149,21 @@ func (s *Shard) GetMergeBacklog(partitionID id.Partition) int {
 	return s.db.engine.GetMergeBacklog(partitionID)
 }
 
-// WaitForCapacity implements partition.Store.
+// WaitForCapacity implements partition.Store. On a full disk, the shards share the store's memory, because the writes since the
+// last checkpoint may all belong to one, and the row caches are still empty.
 func (s *Shard) WaitForCapacity() {
-	for s.uncommittedBytes.Load() > s.db.shardBudget.Load()*congestedPercent/100 && !s.db.commitQueuedJobs() && s.IsOverloaded() {
-		s.db.options.Sleep(diskFullRetryDelay)
+	db := s.db
+	for s.uncommittedBytes.Load() > db.shardBudget.Load()*congestedPercent/100 && !db.commitQueuedJobs() && s.IsOverloaded() &&
+		db.sumUncommittedBytes() > db.options.MemoryBytes*recoveryPercent/100 {
+		db.options.Sleep(diskFullRetryDelay)
 	}
+}
+
+func (db *DB) sumUncommittedBytes() (sizeBytes int64) {
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	for _, shard := range db.shards {
+		sizeBytes += shard.uncommittedBytes.Load()
+	}
+	return sizeBytes
 }
