@@ -6,11 +6,14 @@ import itertools
 import logging
 import queue
 import threading
+import time
 from collections.abc import Callable
 
 _IDLE_THREAD_TIMEOUT_SECONDS = 10
 # Thousands of idle threads would time out together, and stall the process in their competition for the GIL.
 _MAX_IDLE_THREAD_COUNT = 64
+# After the system has refused a thread, a pool leaves a quarter of its threads to the streams for this time.
+_THREAD_LIMIT_SECONDS = 60
 
 logger = logging.getLogger("keelson")
 
@@ -55,6 +58,8 @@ class ThreadPool:
         self._jobs: collections.deque[Callable[[], None]] = collections.deque()
         self._idle_threads: list[queue.SimpleQueue[None]] = []
         self._has_taker = False
+        self._thread_count = 0
+        self._max_thread_count, self._limit_end_time = 0, 0.0
 
     def submit_job(self, job: Callable[[], None]) -> None:
         """job must not raise an exception."""
@@ -68,11 +73,18 @@ class ThreadPool:
         """Returns whether the caller must release the lock and call _start_thread, which waits for the GIL."""
         if self._has_taker or not self._jobs:
             return False
-        self._has_taker = True
         if self._idle_threads:
+            self._has_taker = True
             self._idle_threads.pop().put(None)
             return False
+        if self._exceeds_limit_locked(self._thread_count + 1):
+            return False
+        self._has_taker = True
+        self._thread_count += 1
         return True
+
+    def _exceeds_limit_locked(self, thread_count: int) -> bool:
+        return thread_count > self._max_thread_count and time.monotonic() < self._limit_end_time
 
     def _start_thread(self) -> None:
         try:
@@ -80,6 +92,9 @@ class ThreadPool:
         except RuntimeError as error:
             with self._lock:
                 self._has_taker = False
+                self._thread_count -= 1
+                self._max_thread_count = max(self._thread_count * 3 // 4, 2)
+                self._limit_end_time = time.monotonic() + _THREAD_LIMIT_SECONDS
                 if self._idle_threads:
                     self._ensure_taker_locked()
             logger.error("%d tasks wait for a running one to return: %s", len(self._jobs), error)
@@ -89,11 +104,15 @@ class ThreadPool:
         is_taker = True
         while True:
             with self._lock:
+                if not is_taker and self._exceeds_limit_locked(self._thread_count):
+                    self._thread_count -= 1
+                    return
                 self._has_taker &= not is_taker
                 job = self._jobs.popleft() if self._jobs else None
                 needs_thread = self._ensure_taker_locked()
                 if job is None:
                     if len(self._idle_threads) >= _MAX_IDLE_THREAD_COUNT:
+                        self._thread_count -= 1
                         return
                     self._idle_threads.append(wakeup)
             if needs_thread:
@@ -111,9 +130,25 @@ class ThreadPool:
             with self._lock:
                 if wakeup in self._idle_threads:
                     self._idle_threads.remove(wakeup)
+                    self._thread_count -= 1
                     return False
             wakeup.get()
         return True
+
+
+def require_free_threads(count: int) -> None:
+    """Raises RuntimeError unless the process can start count threads."""
+    is_checked = threading.Event()
+    started = []
+    try:
+        for _ in range(count):
+            thread = threading.Thread(target=is_checked.wait, name="keelson-check", daemon=True)
+            thread.start()
+            started.append(thread)
+    finally:
+        is_checked.set()
+        for thread in started:
+            thread.join()
 
 
 @dataclasses.dataclass(eq=False)

@@ -13,7 +13,7 @@ from typing import Any
 import grpc
 
 from keelson._channel import check_process
-from keelson._concurrency import logger
+from keelson._concurrency import logger, require_free_threads
 from keelson._executor import Executor, Registry
 from keelson._signature import read_type_argument
 from keelson._stream import CHECK_INTERVAL_SECONDS, Stream
@@ -24,7 +24,8 @@ from keelson.v1 import worker_pb2
 from keelson.workflow import WorkflowType
 
 _RECONNECT_DELAY_SECONDS = 0.25
-_STREAM_ERRORS = (grpc.RpcError, ConnectionError, RegistrationError)
+_STREAM_ERRORS = (grpc.RpcError, ConnectionError, RegistrationError, RuntimeError)
+_STREAM_THREAD_COUNT = 4
 
 
 class Worker:
@@ -132,6 +133,8 @@ class Worker:
         registration = worker_pb2.Registration()
         registration.CopyFrom(self._registration)
         registration.MergeFrom(additions)
+        # If grpcio cannot start the threads of a call, the finalizer of its channel waits for ever.
+        require_free_threads(_STREAM_THREAD_COUNT)
         trusted_bundle = self._connector.fetch_trusted_bundle(address)
         with self._lock:
             if self._is_stopping:

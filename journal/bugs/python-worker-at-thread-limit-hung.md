@@ -1,0 +1,11 @@
+# A Python worker at its thread limit never reconnected
+
+**Found by** an independent test of the connectors. A backlog took all 128 threads that the worker could have, and a node restarted. The worker stayed alive, and never served that node again. 0.5.0 did the same.
+
+**Cause.** Handlers took every thread. grpcio could not start the polling thread of the new channel, whose finalizer then waited for ever on the thread that reconnects. The discovery thread ended with the same error.
+
+**Fix.** Once the system has refused a thread, the handlers keep three quarters of theirs for a minute. A stream is opened only after four threads could be started, and otherwise is tried again.
+
+**What remains.** Without a limit of the system, a worker still takes one thread for each handler that blocks. One had 26,389.
+
+**Test.** `test_backlog_at_thread_limit_leaves_threads_for_streams`.
