@@ -5,8 +5,10 @@
 **Cause.** [The fix for purged changes](purged-change-arrives-after-purge.md) gave a first attempt 5 s to start. The consumer's queue was 15 s long, so it refused that attempt, which counted as a handler's error and halved the batch.
 The retry had 30 s, succeeded, and restored the 5 s. The batch alternated between 1 and 2.
 
-**Fix.** The 5 s are deleted. Every delivery has its timeout of 30 s to start.
+**Fix.** A delivery also has 30 s to start if the previous answer took over 1 s.
 
-**Cost.** A purge that follows the loss of a consumer waits for up to 30 s instead of 5, as it already did after a failover.
+**Not kept:** 30 s for every delivery. Each purge after the loss of a consumer then waited for 30 s, which failed the earlier bug's script.
 
-**Test.** `TestPurgeWaitsForDeadlineOfAbandonedDeliveryOfChanges` checks the deadline of a first attempt.
+**Cost.** A purge that follows the loss of a slow consumer waits for up to 30 s instead of 5.
+
+**Test.** `TestDeliveryAfterSlowAnswerHasWholeTimeoutToStart`.

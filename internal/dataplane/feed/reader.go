@@ -18,11 +18,12 @@ import (
 const (
 	// Bounds on a delivery. A larger change is delivered alone.
 	maxDeliveryChanges, maxDeliveryBytes = 1024, 1 << 20
-	// DeliveryTimeout is the time after which a delivery without a result has failed, and within which a worker must start it.
-	// A delivery that the node has given up may hold changes that a purge has hidden since, so that purge waits until then.
+	// DeliveryTimeout is the time after which a delivery without a result has failed.
 	DeliveryTimeout = 30 * time.Second
-	// With less than minStartTimeout left of maxStartDelay, an attempt confirms its primary again.
-	minStartTimeout = 5 * time.Second
+	// StartTimeout is the time within which a worker must start a delivery, or DeliveryTimeout if the previous one has failed
+	// or has taken over slowDeliveryDuration.
+	// A delivery that the node has given up may hold changes that a purge has hidden since, so that purge waits until then.
+	StartTimeout, slowDeliveryDuration = 5 * time.Second, time.Second
 	// deliveryInterval separates the starts of two attempts unless the first was full, so that a busy partition sends batches.
 	deliveryInterval = 20 * time.Millisecond
 	// maxBackoff bounds the wait after failed deliveries, and maxLossBackoff that after deliveries that lost their workers.
@@ -60,6 +61,8 @@ type reader struct {
 	hasOldestAge  bool
 	// isBehind is true if the last delivery left committed changes. The lag then uses oldestAge until the next is known.
 	isBehind bool
+	// isSlow is true if the last answer has taken over slowDeliveryDuration, as it does behind a queue in the worker.
+	isSlow bool
 
 	// attempt is nil while the reader has nothing to deliver.
 	attempt      *attempt
@@ -284,7 +287,7 @@ func (a *attempt) prepareDelivery() {
 	if r.attempt != a {
 		return
 	}
-	if a.latestStartTime-r.feed.jobs.GetTime() < minStartTimeout {
+	if a.latestStartTime-r.feed.jobs.GetTime() < StartTimeout {
 		r.advanceCursor(r.cursor, 0)
 		return
 	}
@@ -355,7 +358,10 @@ func (a *attempt) sendDelivery(member *dispatch.Member, selected selection) {
 	f.engine.dispatcher.StartTask(&a.Task)
 	var workerDeadline int64
 	if len(selected.changes) > 0 {
-		timeout := min(DeliveryTimeout, a.latestStartTime-f.jobs.GetTime())
+		timeout := StartTimeout
+		if r.failureCount > 0 || r.isSlow {
+			timeout = min(DeliveryTimeout, a.latestStartTime-f.jobs.GetTime())
+		}
 		a.startDeadline, workerDeadline = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
 	}
 	a.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{{
@@ -393,6 +399,7 @@ func (a *attempt) handleResult(result *keelsonv1.DeliveryResult) {
 	a.Finish()
 	r, deliveredCount := a.reader, min(int(result.DeliveredCount), len(a.versions))
 	a.isInFlight, r.overdue, r.answerWait = false, nil, 0
+	r.isSlow = r.attempt != a || a.GetRunTime() > slowDeliveryDuration
 	// A late success counts too, or a consumer that is slower than the timeout would get the same changes for ever.
 	if r.attempt == a || deliveredCount > 0 && a.versions[deliveredCount-1] > r.cursor && r.gap == "" && !r.feed.isStopped {
 		r.losses = dispatch.LossCounts{}

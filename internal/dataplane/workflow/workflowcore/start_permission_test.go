@@ -231,14 +231,31 @@ func TestPurgeWaitsForDeadlineOfAbandonedDeliveryOfChanges(t *testing.T) {
 	f.advanceTime(time.Minute)
 
 	f.putValues("x=secret")
-	testutil.RequireValue(t, "the deadline", f.takeDelivery().RequestDeadlineUs, (f.now + feed.DeliveryTimeout + time.Second).Microseconds())
+	testutil.RequireValue(t, "the deadline", f.takeDelivery().RequestDeadlineUs, (f.now + feed.StartTimeout + time.Second).Microseconds())
 	f.service.RemoveWorker(1)
 	f.putValues("y=2")
 	f.purgeKey("x")
 	f.putValues("x=later")
 	f.addConsumer()
-	testutil.RequireValue(t, "the changes before the deadline", f.consumeChanges(feed.DeliveryTimeout - 100*time.Millisecond)["a"], "y=2")
+	testutil.RequireValue(t, "the changes before the deadline", f.consumeChanges(feed.StartTimeout - 100*time.Millisecond)["a"], "y=2")
 	f.expectChanges("x=purged x=later")
+}
+
+func TestDeliveryAfterSlowAnswerHasWholeTimeoutToStart(t *testing.T) {
+	f := newFeedFixture(t)
+	f.changeConfig(addWorkerClocks)
+	f.addConsumer()
+	for _, step := range []struct{ expectedTimeout, answerDelay time.Duration }{
+		{feed.StartTimeout, 4 * time.Second}, {feed.DeliveryTimeout, 15 * time.Second}, {feed.DeliveryTimeout, 0}, {feed.StartTimeout, 0},
+	} {
+		f.putValues("x=1")
+		sent := f.takeDelivery()
+		timeout := time.Duration(sent.RequestDeadlineUs)*time.Microsecond - time.Second - f.now
+		testutil.RequireValue(t, "the timeout of the start", timeout.Round(time.Second), step.expectedTimeout)
+		f.advanceTime(step.answerDelay)
+		f.finishDelivery(sent, 1)
+		f.advanceTime(time.Second)
+	}
 }
 
 func TestPurgeWaitsForRetryOfEarlierPrimary(t *testing.T) {
