@@ -33,11 +33,15 @@ type delivery struct {
 	// confirmationLink is in Engine.unconfirmed from confirmationTime on.
 	confirmationLink intrusive.Link[*delivery]
 	confirmationTime time.Duration
+	// The first of the effectCount effects has firstSequence and firstVersion, which no other effect of the outbox has.
+	firstSequence, firstVersion uint64
+	effectCount                 uint32
 }
 
 func (o *outbox) startDelivery(effects []*wire.StoredMessage, size int) {
 	started := &delivery{outbox: o, member: o.reservation.GetMember()}
 	started.Owner = started
+	started.firstSequence, started.firstVersion, started.effectCount = o.headSequence, effects[0].Version, uint32(len(effects))
 	started.ChargeBudget(&o.reservation, max(size, o.discardedBytes))
 	o.delivery, o.sentCount = started, uint32(len(effects))
 	if started.member == nil {
@@ -162,6 +166,9 @@ func (d *delivery) handleResult(result *keelsonv1.DeliveryResult) {
 	d.RecordAnswer()
 	d.Finish()
 	if d.outbox.delivery != d {
+		if result.DeliveredCount > 0 && d.member != nil && !d.outbox.key.IsSinkRequest() {
+			d.acceptLateSuccess(min(result.DeliveredCount, d.effectCount))
+		}
 		return
 	}
 	if d.outbox.losses = (dispatch.LossCounts{}); d.outbox.key.IsSinkRequest() {
@@ -169,6 +176,38 @@ func (d *delivery) handleResult(result *keelsonv1.DeliveryResult) {
 	} else {
 		d.outbox.finishDelivery(result.DeliveredCount, result.Error)
 	}
+}
+
+// acceptLateSuccess removes the effects that a sink has accepted after the timeout, if they are still the first ones.
+// Otherwise a sink whose queue is longer than the timeout would get the same effects for ever.
+func (d *delivery) acceptLateSuccess(deliveredCount uint32) {
+	s, key := d.outbox.sender, d.outbox.key
+	if s.isStopped {
+		return
+	}
+	first, hasFirst := s.records.ReadMessage(s.records.MakeEffectKey(key, d.firstSequence), nil)
+	if !s.records.TryReadOutbox(key) || !hasFirst {
+		s.jobs.LoadAndRetry(func() { d.acceptLateSuccess(deliveredCount) })
+		return
+	}
+	stored := s.records.GetOutbox(key)
+	if first == nil || first.Version != d.firstVersion || stored.Control.Head != d.firstSequence || stored.CountEffects() < uint64(deliveredCount) {
+		return
+	}
+	if current := s.outboxes[key]; current != nil {
+		if current.isLoading || current.delivery != nil && current.delivery.Worker == nil {
+			return // A completion still refers to it.
+		}
+		current.unload()
+	}
+	batch := s.records.BeginBatch()
+	stored.Control.LossCount, stored.Control.LateLossCount = 0, 0
+	if d.outbox.removeEffects(batch, stored.Control, deliveredCount); stored.CountEffects() == 0 {
+		s.deleteOutbox(batch, stored)
+	} else {
+		s.moveOutbox(batch, stored, 0)
+	}
+	s.records.Propose(*batch, nil)
 }
 
 // HandleDeliveryResult ignores the result of another shard or of an unknown task.

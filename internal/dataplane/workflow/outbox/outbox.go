@@ -48,6 +48,8 @@ type outbox struct {
 	// failureCount is read with losses, and so is deadline, the steady time at which a request to a sink times out.
 	failureCount uint32
 	deadline     id.Time
+	// headSequence is that of the first effect when it was last read.
+	headSequence uint64
 	// discardedBytes is the size of a sink's output for which there was no memory. Later attempts are charged at least that.
 	discardedBytes int
 	// isLoading is true while the start or the end of a delivery waits for a load, an overdue confirmation or memory.
@@ -124,7 +126,7 @@ func (o *outbox) readCommittedEffects() (effects []*wire.StoredMessage, size int
 	}
 	stored := records.GetOutbox(o.key).Control
 	o.losses = dispatch.LossCounts{Early: int(stored.LossCount), Late: int(stored.LateLossCount)}
-	o.failureCount = stored.FailureCount
+	o.failureCount, o.headSequence = stored.FailureCount, stored.Head
 	if o.effectLimit == 0 {
 		o.effectLimit = record.MaxDeliveryEffects
 		if stored.FailureCount > 0 {

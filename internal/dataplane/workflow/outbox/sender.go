@@ -68,6 +68,7 @@ type Sender struct {
 	committedVersion uint64
 	purgeScans       intrusive.List[*PurgeScan]
 	audit            *audit
+	isStopped        bool
 }
 
 // NewSender returns the sender of a primary that has started.
@@ -84,6 +85,7 @@ func (s *Sender) CountOutboxes() int { return len(s.outboxes) }
 
 // StopDeliveries follows the end of the primary.
 func (s *Sender) StopDeliveries() {
+	s.isStopped = true
 	for pending := range s.outboxList.IterateValues() {
 		pending.unload()
 	}

@@ -135,3 +135,37 @@ func TestHangingRetriesDelayNoFirstDeliveryAfterFailover(t *testing.T) {
 	testutil.RequireValue(t, "the count of new deliveries", len(f.deliveries), 1)
 	testutil.RequireValue(t, "their workflow", f.deliveries[0].WorkflowId, "healthy")
 }
+
+func TestLateSuccessOfSinkRemovesOnlyItsOwnEffects(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare       func(*fixture)
+		expectedCount uint64
+	}{
+		"in the backoff": {func(*fixture) {}, 0},
+		"beside a retry": {func(f *fixture) { f.advanceTime(time.Second) }, 0},
+		"before a further effect": {func(f *fixture) {
+			f.runCall("a", makeSinkResult("second"))
+			f.advanceTime(time.Second)
+		}, 1},
+		"after the retry's success": {func(f *fixture) {
+			f.advanceTime(time.Second)
+			f.finishDelivery(f.deliveries[1], 1)
+			f.runCall("a", makeSinkResult("second"))
+		}, 1},
+		"after a failover": {func(f *fixture) { f.failOver(true) }, 1},
+	} {
+		f := newFixture(t)
+		f.addWorker(1)
+		f.runCall("a", makeSinkResult("first"))
+		for len(f.cancelledIDs) == 0 {
+			f.advanceTime(10 * time.Millisecond)
+		}
+		test.prepare(f)
+		f.finishDelivery(f.deliveries[0], 1)
+		testutil.RequireValue(t, "the undelivered effects "+name, f.describeWorkflow("a").UndeliveredEffectCount, test.expectedCount)
+		if name == "before a further effect" {
+			f.finishDelivery(f.deliveries[1], 1) // The retry of the first effect.
+			testutil.RequireValue(t, "the undelivered effects after the retry", f.describeWorkflow("a").UndeliveredEffectCount, 1)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+# A sink behind a connection pool repeated its inserts without end
+
+**Found by** an independent test of the connectors. 20,000 effects waited for a sink with 10 connections and 60 ms for each insert, whose wait for a connection ignored the cancellation. 4,800 were acknowledged in the first 30 s.
+The rest then stayed undelivered while the sink ran at its full rate. 0.5.0 did the same.
+
+**Cause.** A success after the timeout was dropped, and the retry joined the end of the sink's queue, where it timed out too. The change feed already accepted late successes.
+
+**Fix.** A late success removes its effects if they are still the first of their outbox, which their sequence number and version show. A retry that is in flight is cancelled.
+
+**Not built:** a window for a sink's retries, as messages have. Deliveries that hang would then hold the permits of all retries of that sink.
+
+**Test.** `TestLateSuccessOfSinkRemovesOnlyItsOwnEffects`.
