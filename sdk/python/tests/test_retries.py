@@ -381,7 +381,7 @@ def test_require_existing_reaches_no_node_that_ignores_it(is_old_node: bool) -> 
 
 
 @pytest.mark.parametrize("code", [Code.UNAVAILABLE, Code.RESOURCE_EXHAUSTED])
-def test_failed_check_of_require_existing_leaves_outcome_of_request_id_unknown(code: Code) -> None:
+def test_failed_check_of_require_existing_leaves_outcome_of_request_id_unknown(code: grpc.StatusCode) -> None:
     def answer_call(_: bytes, context: Any) -> bytes:
         context.set_trailing_metadata([("keelson-outcome", "not-applied")])
         context.abort(code, "the partition has no primary")
