@@ -31,6 +31,8 @@ type spaceMonitor struct {
 	// up the reserve between two periodic checks.
 	nextCheckPosition      atomic.Uint64
 	isFull, acceptsDeletes atomic.Bool
+	// uncheckedCopyBytes is the same for copies, which bypass the WAL: what they may receive before the next measurement.
+	uncheckedCopyBytes atomic.Int64
 	// exhaustedPosition is the WAL position at which no usable space is expected to be left.
 	exhaustedPosition atomic.Uint64
 	// fullPosition is the WAL position at which this process found the disk full. It belongs to mutex.
@@ -108,7 +110,9 @@ func (m *spaceMonitor) checkSpace() error {
 		return err
 	}
 	checkBytes := max(min(space.AvailableBytes/4, dataBytes/reserveGrowthDivisor), minSpaceCheckBytes)
-	m.nextCheckPosition.Store(m.commit.durable.Load() + min(space.ReserveBytes/8, checkBytes))
+	checkBytes = min(space.ReserveBytes/8, checkBytes)
+	m.nextCheckPosition.Store(m.commit.durable.Load() + checkBytes)
+	m.uncheckedCopyBytes.Store(int64(checkBytes))
 	m.acceptsDeletes.Store(space.AcceptsDeletes)
 	m.freeBytes.Store(space.FreeBytes)
 	m.totalBytes.Store(space.TotalBytes)
@@ -126,6 +130,13 @@ func (m *spaceMonitor) checkSpace() error {
 			"available_inodes", space.AvailableInodes)
 	}
 	return nil
+}
+
+// recordCopiedBytes schedules a measurement for the chunk that uses uncheckedCopyBytes up.
+func (m *spaceMonitor) recordCopiedBytes(byteCount int) {
+	if left := m.uncheckedCopyBytes.Add(-int64(byteCount)); left <= 0 && left+int64(byteCount) > 0 {
+		m.driver.ScheduleTask(QueueMonitor, 0, m.checkSpace)
+	}
 }
 
 func (n *Node) scheduleSpaceCheck() {

@@ -71,6 +71,9 @@ func (e replicaEnvironment) GetSyncDuration() time.Duration { return e.shard.nod
 
 func (e replicaEnvironment) ReserveCopyBandwidth(direction transfer.CopyDirection, byteCount int) time.Duration {
 	n := e.shard.node
+	if direction == transfer.CopyReceived {
+		n.space.recordCopiedBytes(byteCount)
+	}
 	return n.copyPacer.reserveBandwidth(n.driver.GetTime(), direction, byteCount)
 }
 

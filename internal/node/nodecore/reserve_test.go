@@ -3,6 +3,7 @@ package nodecore
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
@@ -55,6 +56,32 @@ func TestReserveCoversFlushAndMergeAndFollowsGrowth(t *testing.T) {
 	testutil.RequireNoError(t, checkpoint{node, dataBytes}.releaseLog(dataBytes))
 	testutil.RequireNoError(t, node.space.checkSpace())
 	testutil.RequireValue(t, "the reserve after the checkpoint", directory.requestedBytes, dataBytes)
+}
+
+type queueDriver struct {
+	Driver
+	tasks []func() error
+}
+
+func (d *queueDriver) ScheduleTask(_ Queue, _ time.Duration, task func() error) {
+	d.tasks = append(d.tasks, task)
+}
+
+func TestCopyCannotUseReserveUpBetweenChecks(t *testing.T) {
+	driver := &queueDriver{}
+	node := &Node{resources: resources{directory: &reserveDirectory{}, driver: driver}}
+	node.connectParts()
+	node.space.storeBytes.Store(1 << 40)
+	testutil.RequireNoError(t, node.space.checkSpace())
+	checkCount := 0
+	for range 1024 {
+		node.space.recordCopiedBytes(1 << 20)
+		for ; len(driver.tasks) > 0; driver.tasks = driver.tasks[1:] {
+			testutil.RequireNoError(t, driver.tasks[0]())
+			checkCount++
+		}
+	}
+	testutil.RequireValue(t, "the checks during a copy of the reserve's size", checkCount, 8)
 }
 
 type fullDirectory struct {
