@@ -129,6 +129,8 @@ func TestQuarantinedStoreMakesRoomForItsOwnRepair(t *testing.T) {
 	holder := nodes[0]
 	cluster.Kill(holder)
 	cluster.FlipBit(holder.ListDataFiles("*.wal")[0], 20)
+	// A new store frees the WAL's ballast, which would add to spareBytes.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(holder.BackingDirectory, "BALLAST-wal")))
 	// The capacity becomes the usage with this file, which is sparse.
 	reservePath := filepath.Join(holder.BackingDirectory, "BALLAST-reserve")
 	testutil.RequireNoError(t, errors.Join(os.WriteFile(reservePath, nil, 0o600), os.Truncate(reservePath, reserveBytes+spareBytes)))
