@@ -71,6 +71,10 @@ func listKnownReplicas(p *view.Partition) []state.Member {
 }
 
 func (ph *PartitionHandler) handleDescribePartition(call *Call, request *keelsonv1.DescribePartitionRequest) {
+	if ph.nodes.AwaitsFirstReports() {
+		call.poll = func() { ph.handleDescribePartition(call, request) }
+		return
+	}
 	index := request.Partition
 	if t := ph.tables.FindTable(request.Table); t != nil && request.PartitionKey != "" {
 		index = t.Leaves.FindKey(request.PartitionKey)

@@ -137,7 +137,9 @@ func (re *Reporter) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 }
 
 func (re *Reporter) handleGetPartitionMap(call *Call, request *keelsonv1.GetPartitionMapRequest) {
-	if t := call.requireTable(request.Table); t != nil {
+	if re.nodes.AwaitsFirstReports() {
+		call.poll = func() { re.handleGetPartitionMap(call, request) }
+	} else if t := call.requireTable(request.Table); t != nil {
 		response := &keelsonv1.GetPartitionMapResponse{Health: make([]byte, 0, len(t.Partitions))}
 		for index, slot := range t.Leaves.IterateSlots() {
 			response.Health = append(response.Health, byte(t.Partitions[slot].Health.State))

@@ -134,6 +134,29 @@ func TestReplicasLeaveFullNodeAlthoughUnderReplicated(t *testing.T) {
 	c.requireReplicaCount(0, 0, 0)
 }
 
+// Eviction keeps the spread over racks, and no other node is in the rack of node-2.
+func TestVoterThatStaysFullIsReplaced(t *testing.T) {
+	c := startCluster(t, 4, 3, 4, view.Options{})
+	c.nodes[2].heartbeat.DiskFull = true
+	c.runFor(time.Minute)
+	c.requireReplicaCount(2, 4, 4)
+	c.nodes[2].heartbeat.DiskFullDuration = int64(5 * time.Minute)
+	c.runUntil(time.Minute, "full redundancy", func() bool { return c.getStatus().PartitionsUnderReplicated == 0 })
+}
+
+func TestNewLeaderStatesNoHealthBeforeLinkReports(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	voters := c.listVoters(0)
+	c.cutLinks(voters[1], liveness.LinkTimeout, voters[2])
+	c.replaceLeader()
+	c.nextHeartbeat = c.now + 500*time.Millisecond
+	response := &keelsonv1.GetPartitionMapResponse{}
+	c.invokeMethod("GetPartitionMap", &keelsonv1.GetPartitionMapRequest{}, response)
+	if health := keelsonv1.PartitionHealth(response.Health[0]); health != keelsonv1.PartitionHealth_PARTITION_HEALTH_UNDER_REPLICATED {
+		t.Errorf("the health is %v, expected under-replicated", health)
+	}
+}
+
 func TestClusterWithoutSpaceCanBeUpgraded(t *testing.T) {
 	c := startCluster(t, 3, 3, 3, view.Options{})
 	for _, n := range c.nodes {

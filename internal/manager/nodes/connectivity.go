@@ -24,8 +24,8 @@ type linkReports struct {
 // each reported fault, and for the partitions of the nodes whose result has changed.
 func (rg *Registry) updateConnectivity() {
 	reports, reachableCount := rg.collectLinkReports()
+	hasChanged := false
 	for _, n := range rg.nodes.All {
-		n.HasLinkReport = n.HasHeartbeat
 		var next view.Connectivity
 		if own := reports[n.ID]; own != nil {
 			next.CutLinks = own.cutLinks
@@ -42,7 +42,11 @@ func (rg *Registry) updateConnectivity() {
 		}
 		next.IsCutOff = next.RefusesConnections || 2*betterPeerCount > len(next.CutLinks)
 		next.IsImpaired = next.IsImpaired || next.IsCutOff
-		rg.nodes.SetConnectivity(n, next)
+		hasChanged = rg.nodes.SetConnectivity(n, next) || hasChanged
+	}
+	// The partitions' health follows a change only after this tick.
+	for _, n := range rg.nodes.All {
+		n.HasLinkReport = n.HasLinkReport || n.HasHeartbeat && !hasChanged
 	}
 }
 

@@ -69,7 +69,7 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	n.SplitCandidates = heartbeat.SplitCandidates
 	n.Signals, n.CostliestPartitions = decodeSignals(heartbeat, n.Signals), heartbeat.Load.GetCostliestPartitions()
 	n.ReportedFollowerDelays = heartbeat.FollowerDelays
-	n.ReportedLinkFaults = heartbeat.LinkFaults
+	n.ReportedLinkFaults, n.FullDuration = heartbeat.LinkFaults, time.Duration(heartbeat.DiskFullDuration)
 	n.RecordBusyShare(n.Signals.BusyShare)
 	n.IsFull = heartbeat.DiskFull
 	n.UsedBytes, n.DiskTotalBytes, n.DiskFreeBytes = heartbeat.UsedBytes, heartbeat.DiskTotalBytes, heartbeat.DiskFreeBytes

@@ -107,7 +107,6 @@ func (rp *Repairer) explainMissingTarget(p *view.Partition) string {
 // explainTarget returns a predicate with the reason why n, which has no voter of p, takes no copy of it; or "".
 func (rp *Repairer) explainTarget(p *view.Partition, replaced state.Member, n *view.Node) string {
 	failure := rp.failures.findFailure(n, rp.term.Now)
-	isCutFromVoter := slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m != replaced && n.IsCutFrom(m.Node) })
 	switch {
 	case !n.Condition.IsReachable:
 		return "is down"
@@ -115,7 +114,8 @@ func (rp *Repairer) explainTarget(p *view.Partition, replaced state.Member, n *v
 		return "is draining or stopping"
 	case n.IsFull:
 		return "is full"
-	case n.Connectivity.IsCutOff || (n.Connectivity.IsImpaired || isCutFromVoter) && !rp.isLeaving(p, replaced):
+	case n.Connectivity.IsCutOff || n.Connectivity.IsImpaired && rp.isSpreadMove(p, replaced) ||
+		rp.nodes.IsCutFromKeptVoter(n, p, replaced) && !rp.isLeaving(p, replaced):
 		return "has a network fault"
 	case !n.Eligible:
 		return "waits for the confirmation of the store list"

@@ -35,7 +35,7 @@ func (mt *Maintainer) isRepairBlockedByReplica(p *view.Partition, m state.Member
 // mayBecomeTarget reports whether n can take a replica of p without an operator, although it may be restarting or
 // unlisted.
 func (rp *Repairer) mayBecomeTarget(n *view.Node, p *view.Partition) bool {
-	return !rp.nodes.LacksRoom(n, p) && mayTakeReplica(n, p)
+	return !rp.nodes.LacksRoom(n, p) && !n.HasExpiredFault() && mayTakeReplica(n, p)
 }
 
 // mayTakeReplica is mayBecomeTarget without regard to disk space.

@@ -101,9 +101,11 @@ func (rp *Repairer) ChooseRepairTarget(p *view.Partition, replaced state.Member,
 	hasTarget := func(excluded []*placement.Node) bool {
 		return placement.ChooseTarget(rp.nodes.Loads, kept, excluded, replicaBytes, math.MaxInt) != nil
 	}
-	// A replica on a node with cut links is better than none, but no better than the one that it would replace.
-	if others := rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), kept); len(others) > len(excluded) &&
-		(!rp.isLeaving(p, replaced) || hasTarget(others)) {
+	// A node with cut links is the last resort. If it is cut from a voter that stays, it is only better than no replica.
+	if others := rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), p, replaced, true); len(others) == len(excluded) ||
+		rp.isSpreadMove(p, replaced) || hasTarget(others) {
+		excluded = others
+	} else if others = rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), p, replaced, false); !rp.isLeaving(p, replaced) || hasTarget(others) {
 		excluded = others
 	}
 	// A node on which a copy has stalled gets a repair only if no other can ever take it. A move for spread tests it again.
@@ -141,11 +143,12 @@ func (rp *Repairer) isLeaving(p *view.Partition, replaced state.Member) bool {
 	return replaced.Replica == 0 || rp.nodes.IsAbandoned(replaced) || rp.nodes.GetNode(replaced.Node).Condition.EvacuatesReplica(p)
 }
 
-// isUnusable reports whether the reachable voter m will not work again by itself: it is disconnected, or its copy in place
+// isUnusable reports whether the reachable voter m will not work again by itself: it has long been disconnected or full, or its copy in place
 // cannot continue. Beside such a copy, a voter that is down goes first, because there may be only one target.
 func (rp *Repairer) isUnusable(p *view.Partition, m state.Member) bool {
-	return rp.nodes.IsDisconnectionExpired(p, m) || p.IsCopying(m) && !p.IsMissing(m) &&
-		(rp.nodes.GetNode(m.Node).IsFull || rp.hasVoterCopyFailed(p, m)) && state.CountMembers(p.Voters, rp.nodes.IsReachable) == len(p.Voters)
+	n := rp.nodes.GetNode(m.Node)
+	return rp.nodes.IsDisconnectionExpired(p, m) || n.Condition.IsFullExpired ||
+		p.IsCopying(m) && !p.IsMissing(m) && rp.nodes.IsReachable(m) && (n.IsFull || rp.hasVoterCopyFailed(p, m))
 }
 
 // isSpreadMove takes a result of FindDeficit.

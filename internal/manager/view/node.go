@@ -42,19 +42,19 @@ type Node struct {
 	hasUrgentCommand bool
 
 	// The fields of the latest heartbeat. Before the first one, a registered node is assumed to be active.
-	HasHeartbeat                             bool
-	IsActive, IsStopping, IsStalled, IsFull  bool
-	UsedBytes, DiskTotalBytes, DiskFreeBytes uint64
-	Warnings, WarningKinds                   []string
-	Traffic                                  *wire.TrafficReport
-	SoftwareVersion                          string
-	MaxClusterVersion                        id.ClusterVersion
-	HeartbeatTime, StoppingSince             time.Duration
-	Signals                                  weight.Signals
-	SplitCandidates                          []*wire.SplitCandidate
-	CostliestPartitions                      []*wire.PartitionCost
-	ReportedFollowerDelays                   []*wire.FollowerDelay
-	ReportedLinkFaults                       []*wire.LinkFault
+	HasHeartbeat                               bool
+	IsActive, IsStopping, IsStalled, IsFull    bool
+	UsedBytes, DiskTotalBytes, DiskFreeBytes   uint64
+	Warnings, WarningKinds                     []string
+	Traffic                                    *wire.TrafficReport
+	SoftwareVersion                            string
+	MaxClusterVersion                          id.ClusterVersion
+	HeartbeatTime, StoppingSince, FullDuration time.Duration
+	Signals                                    weight.Signals
+	SplitCandidates                            []*wire.SplitCandidate
+	CostliestPartitions                        []*wire.PartitionCost
+	ReportedFollowerDelays                     []*wire.FollowerDelay
+	ReportedLinkFaults                         []*wire.LinkFault
 	// Connectivity follows from the ReportedLinkFaults of all nodes. HasLinkReport is true once it includes this node's.
 	Connectivity  Connectivity
 	HasLinkReport bool
@@ -106,6 +106,8 @@ type Condition struct {
 	// An expired node has been unreachable for Options.ReplaceDelay.
 	IsExpired bool
 	IsFull    bool
+	// IsFullExpired is true if the disk has been full for Options.ReplaceDelay.
+	IsFullExpired bool
 	// IsCutOff is that of the node's Connectivity. Such a node hands over its primaries, and gets no replica.
 	IsCutOff bool
 	// A slow node has the weight 0, and hands over its primaries. It keeps its replicas and their votes.

@@ -110,6 +110,7 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 		ns.PenalizeNode(n)
 	}
 	next.IsExpired = !next.IsReachable && ns.term.Now-n.UnreachableSince >= ns.term.Options.ReplaceDelay
+	next.IsFullExpired = next.IsReachable && n.IsFull && n.FullDuration >= ns.term.Options.ReplaceDelay
 	n.Eligible = next.acceptsReplicas() && ns.lists.IsStoreListed(next.Store)
 	ns.work.IsRepairDue = ns.work.IsRepairDue || n.IsUninspected && n.Inventory.IsReceived
 	n.IsUninspected = !n.Inventory.IsReceived
@@ -130,10 +131,10 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 }
 
 // SetConnectivity marks the partitions of n if next differs from its Connectivity. RefreshNode must follow.
-func (ns *NodeSet) SetConnectivity(n *Node, next Connectivity) {
+func (ns *NodeSet) SetConnectivity(n *Node, next Connectivity) (hasChanged bool) {
 	previous := n.Connectivity
 	if next.connectivityVerdict == previous.connectivityVerdict && slices.Equal(next.CutLinks, previous.CutLinks) {
-		return
+		return false
 	}
 	n.Connectivity = next
 	ns.work.IsRepairDue = true
@@ -142,6 +143,7 @@ func (ns *NodeSet) SetConnectivity(n *Node, next Connectivity) {
 	for _, p := range n.Partitions {
 		ns.work.MarkDirty(p)
 	}
+	return true
 }
 
 // trackPrimaryReturn follows a change of the condition of n.

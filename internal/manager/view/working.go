@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/placement"
@@ -11,6 +12,9 @@ import (
 
 // That the manager reaches a voter does not show that it takes writes. This file decides which voters do, for the health,
 // repairs, drains, upgrades and stops (journal/working-voters.md).
+
+// firstReportTimeout bounds AwaitsFirstReports. A new leader asks every node for a heartbeat at once.
+const firstReportTimeout = time.Second
 
 // CutLink is one end's view of two reachable nodes that exchange no messages.
 type CutLink struct {
@@ -45,6 +49,13 @@ func (c *Connectivity) findCutLink(peer id.Node) *CutLink {
 
 // IsCutFrom reports whether the link between n and peer is cut.
 func (n *Node) IsCutFrom(peer id.Node) bool { return n.Connectivity.findCutLink(peer) != nil }
+
+// HasExpiredFault reports whether n has been full or cut off for Options.ReplaceDelay.
+func (n *Node) HasExpiredFault() bool {
+	c := &n.Connectivity
+	return n.Condition.IsFullExpired ||
+		c.IsCutOff && (c.IsRefusalExpired || slices.ContainsFunc(c.CutLinks, func(link CutLink) bool { return link.IsExpired }))
+}
 
 // findDisconnection reports whether p has to do without the voter m because of the network, among the voters for which
 // isIncluded is true. Of the two ends of a cut link, p keeps the one with fewer cut links, or else its primary, so the
@@ -97,6 +108,12 @@ func (ns *NodeSet) hasLinkReports(p *Partition) bool {
 	return !slices.ContainsFunc(p.Voters, func(m state.Member) bool { return ns.IsReachable(m) && !ns.GetNode(m.Node).HasLinkReport })
 }
 
+// AwaitsFirstReports reports whether a new leader should not state a partition's health yet.
+func (ns *NodeSet) AwaitsFirstReports() bool {
+	return ns.term.Now < ns.term.LoadTime+firstReportTimeout &&
+		slices.ContainsFunc(ns.All, func(n *Node) bool { return n.Condition.IsReachable && (!n.HasLinkReport || !n.Inventory.IsReceived) })
+}
+
 // CountWorking returns the number of working voters of p.
 func (ns *NodeSet) CountWorking(p *Partition) int {
 	return state.CountMembers(p.Voters, func(m state.Member) bool { return ns.IsWorking(p, m) })
@@ -123,11 +140,15 @@ func (ns *NodeSet) KeepsQuorum(p *Partition, isStaying func(state.Member) bool) 
 		(ns.HasWorkingQuorum(p, isUsable) || !ns.HasWorkingQuorum(p, includeAll))
 }
 
-// ListDisconnectedNodes appends the eligible nodes that are impaired, or cut from one of kept.
-func (ns *NodeSet) ListDisconnectedNodes(nodes, kept []*placement.Node) []*placement.Node {
+// IsCutFromKeptVoter reports whether n is cut from a voter of p that is neither replaced nor disconnected.
+func (ns *NodeSet) IsCutFromKeptVoter(n *Node, p *Partition, replaced state.Member) bool {
+	return slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m != replaced && n.IsCutFrom(m.Node) && !ns.IsDisconnected(p, m) })
+}
+
+// ListDisconnectedNodes appends the eligible nodes with IsCutFromKeptVoter, and with includesImpaired also the impaired ones.
+func (ns *NodeSet) ListDisconnectedNodes(nodes []*placement.Node, p *Partition, replaced state.Member, includesImpaired bool) []*placement.Node {
 	for _, n := range ns.All {
-		if c := &n.Connectivity; len(c.CutLinks) > 0 && n.Eligible &&
-			(c.IsImpaired || slices.ContainsFunc(kept, func(other *placement.Node) bool { return n.IsCutFrom(other.ID) })) {
+		if c := &n.Connectivity; len(c.CutLinks) > 0 && n.Eligible && (includesImpaired && c.IsImpaired || ns.IsCutFromKeptVoter(n, p, replaced)) {
 			nodes = append(nodes, &n.Node)
 		}
 	}

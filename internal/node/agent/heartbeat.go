@@ -53,6 +53,8 @@ type heartbeatState struct {
 	// health is that of the last heartbeat.
 	health   Health
 	stopping bool
+	// fullTime is that of the first of the consecutive heartbeats with a full disk.
+	fullTime time.Duration
 	// requestedMarks are those of the latest response.
 	requestedMarks []*wire.PeerMark
 }
@@ -183,7 +185,10 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.Quarantined, heartbeat.Certificate = diagnostics.Quarantined, diagnostics.Certificate
 	heartbeat.SyncDuration, heartbeat.Load, heartbeat.FollowerDelays = int64(health.SyncDuration), diagnostics.Load, diagnostics.FollowerDelays
-	heartbeat.HasSuffixes = health.HasSuffixes
+	if !health.Full || !a.heartbeat.health.Full {
+		a.heartbeat.fullTime = a.now
+	}
+	heartbeat.HasSuffixes, heartbeat.DiskFullDuration = health.HasSuffixes, int64(a.now-a.heartbeat.fullTime)
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
 	a.host.SetClusterClock(a.clock.GetClock())
 	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address

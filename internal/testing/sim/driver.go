@@ -45,7 +45,7 @@ func (d nodeDriver) GetLinkState(node id.Node) liveness.LinkState {
 
 // StartDial fails only for a machine that refuses connections. Other faults also stop the messages that it follows.
 func (d nodeDriver) StartDial(node id.Node, _ string, done func(hasFailed bool)) {
-	d.process.runAfter(time.Millisecond, func() { done(false) })
+	d.process.runAfter(time.Millisecond, func() { done(d.world.nodesByID[node].refusesConnections) })
 }
 
 // SetNodeAddress does nothing, because the simulated network routes by ID.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -50,12 +51,17 @@ type Selection struct {
 	Focus []string
 	// Outages selects several outages in a row with intact disks, without any waiver or operator. See outages.go.
 	Outages bool
+	// Impairments selects lasting faults of nodes that reach the manager, and no family. See impairments.go.
+	Impairments bool
 }
 
 // Validate returns an error if s names an unknown family, or any family together with Outages.
 func (s Selection) Validate() error {
 	if s.Outages && len(s.Families)+len(s.Focus) > 0 {
 		return fmt.Errorf("the outage mode has the fixed fault families %v, expected no others", outageFamilies)
+	}
+	if s.Impairments && (s.Outages || len(s.Families)+len(s.Focus) > 0) {
+		return errors.New("the impairment mode has its own faults, expected no outages and no fault family")
 	}
 	for _, name := range slices.Concat(s.Families, s.Focus) {
 		if !slices.Contains(ListFamilies(), name) {
@@ -71,7 +77,7 @@ func (w *world) isSelected(familyName string) bool {
 	if s.Outages {
 		return slices.Contains(outageFamilies, familyName)
 	}
-	return !w.isScripted && (len(s.Families) == 0 || slices.Contains(s.Families, familyName) || slices.Contains(s.Focus, familyName))
+	return !w.isScripted && !s.Impairments && (len(s.Families) == 0 || slices.Contains(s.Families, familyName) || slices.Contains(s.Focus, familyName))
 }
 
 // drawFaults returns each fault of a random subset as often as its weight.

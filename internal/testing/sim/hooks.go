@@ -60,6 +60,10 @@ type hooks struct {
 	delaysFinalReads predicateHook[*world]
 }
 
+func (h *hooks) removeExemptions() {
+	h.waivesLiveness, h.isUnrecoverable, h.permitsDeletion, h.explainsNodeExit = nil, nil, nil, nil
+}
+
 type recordEvent struct {
 	node   *node
 	record *wire.LogRecord

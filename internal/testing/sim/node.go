@@ -23,6 +23,8 @@ type node struct {
 	id         id.Node
 	zone, rack string
 	device     logDevice
+	// refusesConnections makes the dials of its watchers fail.
+	refusesConnections bool
 	// mayBeRemoved means that the operator has asked for the removal of the node. A delayed request removes its new store.
 	mayBeRemoved bool
 	// provenFiles is the disk on which a crash has left no reason for a doubt, or nil.

@@ -54,7 +54,8 @@ func (o *operator) prepareCall(method string, request adminRequest, receive func
 
 func (o *operator) sendAttempt(entry *node, attempt *wire.Invocation, receive func(body []byte)) {
 	w, method := o.world, attempt.Method
-	if w.selection.Outages && method != "GetStatus" && method != "InitCluster" && method != "SplitPartition" {
+	if (w.selection.Outages || w.selection.Impairments) &&
+		!slices.Contains([]string{"GetStatus", "GetPartitionMap", "InitCluster", "SplitPartition"}, method) {
 		w.reportViolation("operator needed: the cluster's state calls for %s, although all disks are intact", method)
 	}
 	if !entry.isRunning() {

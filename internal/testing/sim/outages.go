@@ -31,10 +31,7 @@ type outageSequence struct {
 
 // setUpOutages follows the setup of the families, and removes their exemptions.
 func (w *world) setUpOutages() {
-	w.hooks.waivesLiveness = nil
-	w.hooks.isUnrecoverable = nil
-	w.hooks.permitsDeletion = nil
-	w.hooks.explainsNodeExit = nil
+	w.hooks.removeExemptions()
 	w.creationVersion = chooseValue(w.random, 0, 0, 0, 0, 0, 0, id.ClusterVersion4, id.ClusterVersion4)
 	w.thinkTime *= 2
 }

@@ -11,6 +11,8 @@ import (
 func TestVoterIsReplacedBesidePausedCopy(t *testing.T) {
 	runScriptWith(t, 4, func(p *parameters) { p.chunkBytes, p.replaceDelay = 1<<10, 5*time.Second }, func(s *script) {
 		failed, full := s.primary, s.secondaries[0]
+		// The spare would otherwise replace the full voter before the failover.
+		s.stopNodes(s.spares...)
 		full.device.fullUntil = s.now + noDeadline
 		s.runFor(3 * time.Second)
 		for range 8 {
@@ -18,6 +20,8 @@ func TestVoterIsReplacedBesidePausedCopy(t *testing.T) {
 			s.runFor(time.Second)
 		}
 		s.stopNodes(failed)
+		s.runFor(s.replaceDelay + time.Second)
+		s.startNodes(s.spares...)
 		s.waitUntil("the failed voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), failed.storeID) })
 		if !listsStore(s.getCurrentVoters(), full.storeID) {
 			s.reportViolation("the full voter was replaced instead of the failed one")

@@ -37,6 +37,9 @@ func Run(seed uint64, selection Selection, trace io.Writer) Result {
 	if selection.Outages {
 		return w.runScenario(w.runOutages)
 	}
+	if selection.Impairments {
+		return w.runScenario(func() { runImpairments(w) })
+	}
 	return continueAfterRestore(w, w.runScenario(w.phases.runPhases))
 }
 
@@ -164,6 +167,8 @@ func (w *world) startCluster() {
 	}
 	if w.selection.Outages {
 		w.setUpOutages()
+	} else if w.selection.Impairments {
+		setUpImpairments(w)
 	}
 	w.writeTrace("parameters %+v", w.parameters)
 	for index := range w.managerCount {

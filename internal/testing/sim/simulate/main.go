@@ -45,6 +45,7 @@ func main() {
 		o.selection.Focus = strings.Split(names, ",")
 		return nil
 	})
+	flag.BoolVar(&o.selection.Impairments, "impairments", false, "run lasting faults of nodes that reach the manager, and check the status and the repairs")
 	flag.BoolVar(&o.selection.Outages, "outages", false, "run several outages in a row with intact disks, without any waiver or operator")
 	flag.Parse()
 	if err := o.selection.Validate(); err != nil {
@@ -132,7 +133,7 @@ func runSeeds(o options) error {
 	fmt.Printf("%d seeds, %v of simulated time and %d events in %v\n",
 		total.seedCount, total.simulatedTime.Round(time.Second), total.eventCount, time.Since(start).Round(time.Millisecond))
 	if total.violationCount > 0 {
-		return fmt.Errorf("%d violations; replay one with -trace -seed SEED and the same -families, -focus and -outages", total.violationCount)
+		return fmt.Errorf("%d violations; replay one with -trace -seed SEED and the same -families, -focus, -outages and -impairments", total.violationCount)
 	}
 	return nil
 }

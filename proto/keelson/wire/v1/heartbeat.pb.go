@@ -103,10 +103,12 @@ type Heartbeat struct {
 	// The manager and the reachable peers have checked the disk, and the node accepts commands.
 	Active bool `protobuf:"varint,12,opt,name=active,proto3" json:"active,omitempty"`
 	// The node received SIGTERM and waits until it has no primaries.
-	Stopping    bool   `protobuf:"varint,13,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	DiskStalled bool   `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	DiskFull    bool   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	UsedBytes   uint64 `protobuf:"varint,16,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	Stopping    bool `protobuf:"varint,13,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	DiskStalled bool `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	DiskFull    bool `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The nanoseconds for which this process has reported disk_full without a break.
+	DiskFullDuration int64  `protobuf:"varint,191,opt,name=disk_full_duration,json=diskFullDuration,proto3" json:"disk_full_duration,omitempty"`
+	UsedBytes        uint64 `protobuf:"varint,16,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// The file system of the data directory, which others may share. Both are 0 from release 0.4.0.
 	DiskTotalBytes uint64 `protobuf:"varint,111,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	DiskFreeBytes  uint64 `protobuf:"varint,112,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
@@ -311,6 +313,13 @@ func (x *Heartbeat) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *Heartbeat) GetDiskFullDuration() int64 {
+	if x != nil {
+		return x.DiskFullDuration
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetUsedBytes() uint64 {
@@ -1588,7 +1597,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xc1\x10\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xf0\x10\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1609,7 +1618,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x06active\x18\f \x01(\bR\x06active\x12\x1a\n" +
 	"\bstopping\x18\r \x01(\bR\bstopping\x12!\n" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12\x1b\n" +
-	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x1d\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12-\n" +
+	"\x12disk_full_duration\x18\xbf\x01 \x01(\x03R\x10diskFullDuration\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x12(\n" +
 	"\x10disk_total_bytes\x18o \x01(\x04R\x0ediskTotalBytes\x12&\n" +
