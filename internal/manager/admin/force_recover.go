@@ -317,14 +317,23 @@ func (rh *RecoveryHandler) importReplica(
 	return nil
 }
 
+// findFirstRecoveryCount returns the start of this generation's block of counts. That is above the counts of the earlier
+// generations, which the survivors may not have seen. A count plus the table's version epoch must leave bit 63 of a version
+// clear, so the generations beyond that share the last block.
+func (rh *RecoveryHandler) findFirstRecoveryCount(p *view.Partition) (firstCount uint32, isLastBlock bool) {
+	lastBlock := (1<<(recoveryCountBits-1)-p.Table.Info.Settings.GetOrigin().GetVersionEpoch())/recoveryCountsPerGeneration - 1
+	block := min(uint32(rh.term.GetGeneration()>>id.NonceBits), lastBlock)
+	return block * recoveryCountsPerGeneration, block == lastBlock
+}
+
 // recoverPartition describes the recovery from survivors, the most advanced first, and starts it if request confirms
 // it.
 func (rh *RecoveryHandler) recoverPartition(
 	call *Call, p *view.Partition, request *keelsonv1.ForceRecoverRequest, survivors []view.Answer,
 ) {
-	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
-	firstCount := uint32(rh.term.GetGeneration()>>id.NonceBits) * recoveryCountsPerGeneration
-	next := state.PartitionRecord{Counter: p.Counter, Number: p.Number, RecoveryCount: max(p.RecoveryCount, firstCount), Change: state.NoChange}
+	firstCount, isLastBlock := rh.findFirstRecoveryCount(p)
+	next := state.PartitionRecord{Counter: p.Counter, Number: p.Number, Change: state.NoChange}
+	next.RecoveryCount = max(firstCount, p.RecoveryCount, rh.lists.FindLatestHistory(p).RecoveryCount, rh.lists.GetInheritedRecoveryCount(p))
 	response := &keelsonv1.ForceRecoverResponse{Started: request.Confirm, TableId: p.Table.DescribeTable().Id}
 	for _, s := range survivors {
 		next.Voters = append(next.Voters, s.Member)
@@ -333,7 +342,11 @@ func (rh *RecoveryHandler) recoverPartition(
 		response.LastIndex = max(response.LastIndex, s.Response.LastIndex)
 	}
 	next.RecoveryCount++
-	if next.RecoveryCount >= firstCount+recoveryCountsPerGeneration {
+	if isExhausted := next.RecoveryCount >= firstCount+recoveryCountsPerGeneration; isExhausted && isLastBlock {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"partition %s has no versions left for another forced recovery; restore its table from a backup", p.GetName())
+		return
+	} else if isExhausted {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 			"partition %s has had %d forced recoveries since the last manager rebuild, and another could repeat its versions; "+
 				"stop all manager members, start them with empty data directories, and run `keelson manager rebuild` first",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -50,6 +51,29 @@ func TestForcedRecoveryIsRefusedBeforeVersionsRepeat(t *testing.T) {
 	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, &keelsonv1.ForceRecoverResponse{})
 	p.RecoveryCount++
 	requireText(t, c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, nil).Message, "has had 63 forced recoveries")
+}
+
+// Bit 63 of a stored version marks an item that expires.
+func TestForcedRecoveriesKeepVersionsBelowBit63(t *testing.T) {
+	const epoch, rebuildCount = partition.VersionEpochLimit - 1, 34
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	settings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{VersionEpoch: epoch}}
+	c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "restored", PartitionCount: 1, Settings: settings}, &keelsonv1.CreateTableResponse{})
+	c.runUntilAvailable()
+	for nonce := range uint64(rebuildCount) {
+		c.rebuildManager(nonce)
+		c.runFor(5 * time.Second)
+	}
+	c.killNodes(c.nodes[1:]...)
+	c.runFor(time.Second)
+	p, request := c.leader.tables.FindTable("restored").Partitions[0], &keelsonv1.ForceRecoverRequest{Table: "restored", Confirm: true}
+	p.RecoveryCount = 1<<15 - epoch - 2
+	requireText(t, c.invokeMethod("ForceRecover", request, nil).Message, "no versions left")
+	p.RecoveryCount = 0
+	c.invokeMethod("ForceRecover", request, &keelsonv1.ForceRecoverResponse{})
+	if p.RecoveryCount == 0 || epoch+p.RecoveryCount >= 1<<15 {
+		t.Fatalf("the recovery count is %d, expected 1 to %d", p.RecoveryCount, 1<<15-epoch-1)
+	}
 }
 
 // Each window of partitions starts its wait when the previous one has held its slots for a second.
