@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,6 +30,22 @@ func formatRanges(ranges keys.RangeSet) (formatted []string) {
 		formatted = append(formatted, keyRange.String())
 	}
 	return formatted
+}
+
+// computeRangesDigest takes a result of formatRanges. It returns "" for no range.
+func computeRangesDigest(ranges []string) string {
+	if len(ranges) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(ranges, "\n"))))
+}
+
+// matchesRanges reports whether actual equals the ranges of a plan, which has them, their digest or both.
+func matchesRanges(actual, expected []string, expectedDigest string) bool {
+	if len(expected) > 0 {
+		return slices.Equal(actual, expected)
+	}
+	return computeRangesDigest(actual) == expectedDigest
 }
 
 // findLostRanges returns the keys that are damaged on every replica that has answered, and the nodes of the replicas
@@ -124,6 +141,7 @@ func (ph *PartitionHandler) handleDiscardLostRanges(call *Call, request *keelson
 	ph.calls.inspectReplicas(call, p, func() {
 		lost, undecided := ph.findLostRanges(p, call.answers)
 		response := &keelsonv1.DiscardLostRangesResponse{Ranges: formatRanges(lost)}
+		response.RangesDigest = computeRangesDigest(response.Ranges)
 		switch {
 		case len(undecided) > 0 && (len(lost) > 0 || !ph.nodes.HasPrimary(p)):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
@@ -132,7 +150,7 @@ func (ph *PartitionHandler) handleDiscardLostRanges(call *Call, request *keelson
 				p.GetName(), strings.Join(undecided, ", "))
 		case len(lost) == 0:
 			call.respondWithResult(response)
-		case request.ExpectedPlan != nil && !slices.Equal(response.Ranges, request.ExpectedPlan.Ranges),
+		case request.ExpectedPlan != nil && !matchesRanges(response.Ranges, request.ExpectedPlan.Ranges, request.ExpectedPlan.RangesDigest),
 			!isWithinFirstAttempt(call, lost):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the lost ranges of partition %s have changed since they were listed, and none was discarded; "+

@@ -420,6 +420,7 @@ func (rh *RecoveryHandler) addWarnings(
 		response.Warning = fmt.Sprintf("%d key ranges are damaged on every survivor, and calls for them will fail. ",
 			len(lost)) + response.Warning
 		response.LostRanges = formatRanges(lost)
+		response.LostRangesDigest = computeRangesDigest(response.LostRanges)
 	}
 }
 
@@ -475,13 +476,13 @@ func matchesPlan(actual, expected *keelsonv1.ForceRecoverResponse) bool {
 		hasSameNames(actual.SurvivingNodes, expected.SurvivingNodes) &&
 		hasSameNames(actual.IncompleteNodes, expected.IncompleteNodes) &&
 		hasSameNames(actual.AbandonedNodes, expected.AbandonedNodes) &&
-		slices.Equal(actual.LostRanges, expected.LostRanges)
+		matchesRanges(actual.LostRanges, expected.LostRanges, expected.LostRangesDigest)
 }
 
 func summarizePlan(plan *keelsonv1.ForceRecoverResponse) string {
 	return fmt.Sprintf("%.500s",
-		fmt.Sprintf("survivors %q with last index %d, abandoned nodes %q, %d lost ranges and table ID %q",
-			plan.SurvivingNodes, plan.LastIndex, plan.AbandonedNodes, len(plan.LostRanges), plan.TableId))
+		fmt.Sprintf("survivors %q with last index %d, abandoned nodes %q, the digest %.8q of the lost ranges, and table ID %q",
+			plan.SurvivingNodes, plan.LastIndex, plan.AbandonedNodes, cmp.Or(plan.LostRangesDigest, computeRangesDigest(plan.LostRanges)), plan.TableId))
 }
 
 func (rh *RecoveryHandler) describeLoss(

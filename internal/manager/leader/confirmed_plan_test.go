@@ -65,3 +65,24 @@ func TestConfirmedDiscardIsRefusedIfMoreKeysAreLost(t *testing.T) {
 	requireText(t, c.invokeMethod("DiscardLostRanges", request, nil).Message, "have changed")
 	testutil.RequireValue(t, "whether the primary was told to discard", hasSentDiscard(), false)
 }
+
+func TestDigestReplacesRangesOfPlan(t *testing.T) {
+	for end, expectsMatch := range map[string]bool{"b": true, "z": false} {
+		c := startCluster(t, 3, 3, 1, view.Options{})
+		c.reportDamage("b")
+		discard := &keelsonv1.DiscardLostRangesRequest{ExpectedPlan: &keelsonv1.DiscardLostRangesResponse{}}
+		c.invokeMethod("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{}, discard.ExpectedPlan)
+		discard.ExpectedPlan.Ranges = nil
+		c.reportDamage(end)
+		testutil.RequireValue(t, "whether the discard matches", c.invokeMethod("DiscardLostRanges", discard, nil).Code == wire.Code_CODE_OK, expectsMatch)
+
+		c.reportDamage("b")
+		c.killNodes(c.listVoters(0)[1:]...)
+		c.runFor(time.Minute)
+		recovery := &keelsonv1.ForceRecoverRequest{ExpectedPlan: &keelsonv1.ForceRecoverResponse{}}
+		c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, recovery.ExpectedPlan)
+		recovery.ExpectedPlan.LostRanges = nil
+		c.reportDamage(end)
+		testutil.RequireValue(t, "whether the recovery matches", c.invokeMethod("ForceRecover", recovery, nil).Code == wire.Code_CODE_OK, expectsMatch)
+	}
+}

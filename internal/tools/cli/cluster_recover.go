@@ -217,7 +217,7 @@ func (r *clusterRecovery) callForceRecover(plan []partitionRecovery, isConfirmed
 			p := &plan[index]
 			response, err := invokeMethod(r.commandSession, r.admin.ForceRecover, &keelsonv1.ForceRecoverRequest{
 				Table: p.Table, Partition: p.Partition, Confirm: isConfirmed, AllowEmpty: r.allowsEmpty, OnlyIfNeeded: true,
-				TableId: p.tableID, ExpectedPlan: p.response,
+				TableId: p.tableID, ExpectedPlan: omitLostRanges(p.response),
 			})
 			p.response, p.Warning = response, response.GetWarning()
 			p.SurvivingNodes, p.AbandonedNodes, p.LastIndex = response.GetSurvivingNodes(), response.GetAbandonedNodes(), response.GetLastIndex()

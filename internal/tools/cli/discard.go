@@ -37,6 +37,9 @@ func newDiscardLostCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(formatLostRanges(index, response)); err != nil {
 			return err
 		}
+		if response.RangesDigest != "" {
+			response.Ranges = nil
+		}
 		request.Confirm, request.ExpectedPlan = true, response
 		response, err = invokeMethod(s, s.admin.DiscardLostRanges, request)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -160,7 +161,7 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(formatRecovery(response)); err != nil {
 			return err
 		}
-		request.Confirm, request.ExpectedPlan = true, response
+		request.Confirm, request.ExpectedPlan = true, omitLostRanges(response)
 		response, err = s.startRecovery(request)
 		if err != nil {
 			return err
@@ -168,6 +169,15 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 		return s.printResult(response, "Started the recovery of partition %d. %s", request.Partition, formatRecovery(response))
 	})
 	return command
+}
+
+// omitLostRanges returns plan, which may be nil, without the ranges that its digest identifies.
+func omitLostRanges(plan *keelsonv1.ForceRecoverResponse) *keelsonv1.ForceRecoverResponse {
+	if plan.GetLostRangesDigest() != "" {
+		plan = proto.CloneOf(plan)
+		plan.LostRanges = nil
+	}
+	return plan
 }
 
 func formatRecovery(recovery *keelsonv1.ForceRecoverResponse) string {

@@ -3416,9 +3416,11 @@ func (x *DiscardLostRangesRequest) GetTableId() string {
 type DiscardLostRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReplicaInfo.damaged_ranges.
-	Ranges        []string `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Discarded     bool     `protobuf:"varint,2,opt,name=discarded,proto3" json:"discarded,omitempty"`
-	Warning       string   `protobuf:"bytes,3,opt,name=warning,proto3" json:"warning,omitempty"`
+	Ranges    []string `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Discarded bool     `protobuf:"varint,2,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Warning   string   `protobuf:"bytes,3,opt,name=warning,proto3" json:"warning,omitempty"`
+	// Identifies ranges. An expected_plan that has it can omit them, since they may exceed the size limit of a request.
+	RangesDigest  string `protobuf:"bytes,4,opt,name=ranges_digest,json=rangesDigest,proto3" json:"ranges_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3470,6 +3472,13 @@ func (x *DiscardLostRangesResponse) GetDiscarded() bool {
 func (x *DiscardLostRangesResponse) GetWarning() string {
 	if x != nil {
 		return x.Warning
+	}
+	return ""
+}
+
+func (x *DiscardLostRangesResponse) GetRangesDigest() string {
+	if x != nil {
+		return x.RangesDigest
 	}
 	return ""
 }
@@ -3600,8 +3609,10 @@ type ForceRecoverResponse struct {
 	LostRanges []string `protobuf:"bytes,9,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	// Running nodes whose log is ahead of the survivors, but whose incomplete copy is quarantined because none can continue it.
 	IncompleteNodes []string `protobuf:"bytes,10,rep,name=incomplete_nodes,json=incompleteNodes,proto3" json:"incomplete_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As DiscardLostRangesResponse.ranges_digest, for lost_ranges.
+	LostRangesDigest string `protobuf:"bytes,11,opt,name=lost_ranges_digest,json=lostRangesDigest,proto3" json:"lost_ranges_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ForceRecoverResponse) Reset() {
@@ -3702,6 +3713,13 @@ func (x *ForceRecoverResponse) GetIncompleteNodes() []string {
 		return x.IncompleteNodes
 	}
 	return nil
+}
+
+func (x *ForceRecoverResponse) GetLostRangesDigest() string {
+	if x != nil {
+		return x.LostRangesDigest
+	}
+	return ""
 }
 
 type InitClusterRequest struct {
@@ -5379,11 +5397,12 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12&\n" +
 	"\x0fkeep_items_node\x18\x04 \x01(\tR\rkeepItemsNode\x12J\n" +
 	"\rexpected_plan\x18\x05 \x01(\v2%.keelson.v1.DiscardLostRangesResponseR\fexpectedPlan\x12\x19\n" +
-	"\btable_id\x18\x06 \x01(\tR\atableId\"k\n" +
+	"\btable_id\x18\x06 \x01(\tR\atableId\"\x90\x01\n" +
 	"\x19DiscardLostRangesResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\tR\x06ranges\x12\x1c\n" +
 	"\tdiscarded\x18\x02 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xa4\x02\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\x12#\n" +
+	"\rranges_digest\x18\x04 \x01(\tR\frangesDigest\"\xa4\x02\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
@@ -5393,7 +5412,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12$\n" +
 	"\x0eonly_if_needed\x18\x06 \x01(\bR\fonlyIfNeeded\x12E\n" +
 	"\rexpected_plan\x18\a \x01(\v2 .keelson.v1.ForceRecoverResponseR\fexpectedPlan\x12\x19\n" +
-	"\btable_id\x18\b \x01(\tR\atableId\"\xdc\x02\n" +
+	"\btable_id\x18\b \x01(\tR\atableId\"\x8a\x03\n" +
 	"\x14ForceRecoverResponse\x12'\n" +
 	"\x0fsurviving_nodes\x18\x01 \x03(\tR\x0esurvivingNodes\x12'\n" +
 	"\x0fabandoned_nodes\x18\x02 \x03(\tR\x0eabandonedNodes\x12\x1d\n" +
@@ -5407,7 +5426,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vlost_ranges\x18\t \x03(\tR\n" +
 	"lostRanges\x12)\n" +
 	"\x10incomplete_nodes\x18\n" +
-	" \x03(\tR\x0fincompleteNodes\"\x14\n" +
+	" \x03(\tR\x0fincompleteNodes\x12,\n" +
+	"\x12lost_ranges_digest\x18\v \x01(\tR\x10lostRangesDigest\"\x14\n" +
 	"\x12InitClusterRequest\"4\n" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +
