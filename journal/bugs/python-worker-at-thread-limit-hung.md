@@ -4,8 +4,10 @@
 
 **Cause.** Handlers took every thread. grpcio could not start the polling thread of the new channel, whose finalizer then waited for ever on the thread that reconnects. The discovery thread ended with the same error.
 
-**Fix.** Once the system has refused a thread, the handlers keep three quarters of theirs for a minute. A stream is opened only after four threads could be started, and otherwise is tried again.
+**Fix.** Once the system has refused a thread, the handlers give up 12 of theirs for 10 s. A stream is opened only after four threads could be started, and otherwise is tried again.
+
+**The first fix** gave up a quarter for a minute. An independent test had 190 residents in 256 threads: all other threads exited, and nothing restarted them. One thread now waits for the limit's end.
 
 **What remains.** Without a limit of the system, a worker still takes one thread for each handler that blocks. One had 26,389.
 
-**Test.** `test_backlog_at_thread_limit_leaves_threads_for_streams`.
+**Tests.** `test_backlog_at_thread_limit_leaves_threads_for_streams` and `test_jobs_run_beside_residents_that_hold_most_threads`.

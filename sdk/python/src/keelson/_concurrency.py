@@ -12,8 +12,9 @@ from collections.abc import Callable
 _IDLE_THREAD_TIMEOUT_SECONDS = 10
 # Thousands of idle threads would time out together, and stall the process in their competition for the GIL.
 _MAX_IDLE_THREAD_COUNT = 64
-# After the system has refused a thread, a pool leaves a quarter of its threads to the streams for this time.
-_THREAD_LIMIT_SECONDS = 60
+# After the system has refused a thread, a pool leaves some of its threads to the streams for this time.
+_THREAD_LIMIT_SECONDS = 10
+_RESERVED_THREAD_COUNT = 12
 
 logger = logging.getLogger("keelson")
 
@@ -59,6 +60,7 @@ class ThreadPool:
         self._idle_threads: list[queue.SimpleQueue[None]] = []
         self._has_taker = False
         self._thread_count = 0
+        self._has_limit_waiter = False
         self._max_thread_count, self._limit_end_time = 0, 0.0
 
     def submit_job(self, job: Callable[[], None]) -> None:
@@ -93,7 +95,7 @@ class ThreadPool:
             with self._lock:
                 self._has_taker = False
                 self._thread_count -= 1
-                self._max_thread_count = max(self._thread_count * 3 // 4, 2)
+                self._max_thread_count = self._thread_count - _RESERVED_THREAD_COUNT
                 self._limit_end_time = time.monotonic() + _THREAD_LIMIT_SECONDS
                 if self._idle_threads:
                     self._ensure_taker_locked()
@@ -103,10 +105,9 @@ class ThreadPool:
         wakeup: queue.SimpleQueue[None] = queue.SimpleQueue()
         is_taker = True
         while True:
+            if not is_taker and not self._apply_limit():
+                return
             with self._lock:
-                if not is_taker and self._exceeds_limit_locked(self._thread_count):
-                    self._thread_count -= 1
-                    return
                 self._has_taker &= not is_taker
                 job = self._jobs.popleft() if self._jobs else None
                 needs_thread = self._ensure_taker_locked()
@@ -122,6 +123,19 @@ class ThreadPool:
                 job()
             elif not self._wait_for_wakeup(wakeup):
                 return
+
+    def _apply_limit(self) -> bool:
+        """Returns whether this thread continues. One waits for the limit's end, because the others may never return."""
+        with self._lock:
+            if not self._exceeds_limit_locked(self._thread_count):
+                return True
+            if self._has_limit_waiter:
+                self._thread_count -= 1
+                return False
+            self._has_limit_waiter = True
+        time.sleep(max(self._limit_end_time - time.monotonic(), 0))
+        self._has_limit_waiter = False
+        return True
 
     def _wait_for_wakeup(self, wakeup: queue.SimpleQueue[None]) -> bool:
         try:
