@@ -227,8 +227,9 @@ type attempt struct {
 
 	member     *dispatch.Member
 	isInFlight bool
-	// startDeadline is the time from which the worker does not start the delivery.
-	startDeadline time.Duration
+	// startDeadline is the time from which the worker does not start the delivery. hasShortDeadline is true for StartTimeout.
+	startDeadline    time.Duration
+	hasShortDeadline bool
 	// versions holds those of the sent changes, except that the last one is selection.endVersion.
 	versions []uint64
 }
@@ -359,7 +360,7 @@ func (a *attempt) sendDelivery(member *dispatch.Member, selected selection) {
 	var workerDeadline int64
 	if len(selected.changes) > 0 {
 		timeout := StartTimeout
-		if r.failureCount > 0 || r.isSlow {
+		if a.hasShortDeadline = r.failureCount == 0 && !r.isSlow; !a.hasShortDeadline {
 			timeout = min(DeliveryTimeout, a.latestStartTime-f.jobs.GetTime())
 		}
 		a.startDeadline, workerDeadline = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
@@ -400,6 +401,10 @@ func (a *attempt) handleResult(result *keelsonv1.DeliveryResult) {
 	r, deliveredCount := a.reader, min(int(result.DeliveredCount), len(a.versions))
 	a.isInFlight, r.overdue, r.answerWait = false, nil, 0
 	r.isSlow = r.attempt != a || a.GetRunTime() > slowDeliveryDuration
+	if r.attempt == a && a.hasShortDeadline && deliveredCount == 0 && r.feed.jobs.GetTime() >= a.startDeadline {
+		r.advanceCursor(r.cursor, 0) // The worker may have refused the start, which is no failure of its handler.
+		return
+	}
 	// A late success counts too, or a consumer that is slower than the timeout would get the same changes for ever.
 	if r.attempt == a || deliveredCount > 0 && a.versions[deliveredCount-1] > r.cursor && r.gap == "" && !r.feed.isStopped {
 		r.losses = dispatch.LossCounts{}

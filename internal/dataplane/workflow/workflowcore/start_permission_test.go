@@ -258,6 +258,20 @@ func TestDeliveryAfterSlowAnswerHasWholeTimeoutToStart(t *testing.T) {
 	}
 }
 
+func TestMissedStartKeepsSizeOfDeliveries(t *testing.T) {
+	f := newFeedFixture(t)
+	f.changeConfig(addWorkerClocks)
+	f.addConsumer()
+	f.putValues("a=1")
+	sent := f.takeDelivery()
+	for _, value := range []string{"b=1", "c=1", "d=1"} {
+		f.putValues(value)
+	}
+	f.advanceTime(2 * feed.StartTimeout)
+	f.finishDelivery(sent, 0)
+	testutil.RequireValue(t, "the changes of the next delivery", len(f.takeDelivery().Changes), 4)
+}
+
 func TestPurgeWaitsForRetryOfEarlierPrimary(t *testing.T) {
 	f := newFeedFixture(t)
 	f.changeConfig(addWorkerClocks)
