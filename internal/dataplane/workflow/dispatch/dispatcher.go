@@ -57,6 +57,8 @@ type Dispatcher struct {
 	lastTaskID uint64
 	// timedTasks have a deadline. fencedTasks were cancelled, and their workers have not answered.
 	timedTasks, fencedTasks intrusive.List[*Task]
+	// overdueTasks holds those of CancelOverdue instead.
+	overdueTasks intrusive.List[*Task]
 	// delayedTasks have a start request that Task.startOrDelay has not passed on.
 	delayedTasks intrusive.List[*Task]
 	// blockedBudgets are examined at resumeDeadline.

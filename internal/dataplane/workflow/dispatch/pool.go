@@ -90,6 +90,7 @@ type Pool struct {
 	pausedUntil  time.Duration
 	// contendedUntil is SweepInterval after the last resumption of dueQueues.
 	contendedUntil time.Duration
+	overdue        overdueState
 }
 
 // FindPool returns nil if the pool has no work in memory.
@@ -155,7 +156,8 @@ func (p *Pool) HasCapacity() bool {
 	if permitCount >= MinPoolPermits && d.permitCount >= max(d.config.MaxCallBytes/callBytesPerPermit, MinShardPermits) {
 		return false
 	}
-	return permitCount+permitMargin <= MaxPermits && !p.LacksWorker() && d.config.Now() >= p.pausedUntil
+	now := d.config.Now()
+	return permitCount+permitMargin <= MaxPermits && !p.LacksWorker() && now >= p.pausedUntil && !p.overdue.delaysRetries(now)
 }
 
 // IsContended reports whether due work waits in the schedule. A queue that has just been resumed may have more of it.

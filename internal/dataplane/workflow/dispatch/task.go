@@ -61,8 +61,10 @@ type Task struct {
 	hasResult  bool
 	dispatcher *Dispatcher
 	workerLink intrusive.Link[*Task]
-	// stateLink is in Dispatcher.delayedTasks, Dispatcher.timedTasks or Dispatcher.fencedTasks.
+	// stateLink is in Dispatcher.delayedTasks, timedTasks, fencedTasks or overdueTasks.
 	stateLink intrusive.Link[*Task]
+	// overdue counts the task while it is in the last of those.
+	overdue *overdueState
 	// since is the time of the start request, the start or the fence.
 	since time.Duration
 	// size is charged to budget, unless that is nil.
@@ -160,6 +162,10 @@ func (t *Task) releaseResources() {
 // Finish forgets a task that has started.
 func (t *Task) Finish() {
 	t.releaseResources()
+	if t.overdue != nil {
+		t.overdue.count--
+		t.overdue = nil
+	}
 	delete(t.dispatcher.tasks, t.ID)
 }
 

@@ -162,9 +162,11 @@ func (d *Dispatcher) RemoveWorker(workerID WorkerID) {
 	for removed.tasks.GetLength() > 0 {
 		removed.tasks.GetFirst().Owner.AbortTask(ReasonWorkerLost, message)
 	}
-	for fenced := range d.fencedTasks.IterateValues() {
-		if fenced.Worker == removed {
-			fenced.Finish()
+	for _, tasks := range []*intrusive.List[*Task]{&d.fencedTasks, &d.overdueTasks} {
+		for fenced := range tasks.IterateValues() {
+			if fenced.Worker == removed {
+				fenced.Finish()
+			}
 		}
 	}
 }

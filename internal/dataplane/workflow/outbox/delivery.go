@@ -158,7 +158,11 @@ func (d *delivery) AbortTask(reason dispatch.Reason, message string) {
 	} else if d.MayHaveEndedWorker() {
 		d.outbox.losses = d.outbox.losses.AddLoss(d.GetRunTime())
 	}
-	d.Cancel()
+	if o := d.outbox; reason == dispatch.ReasonTimeout && d.member != nil && !o.key.IsSinkRequest() {
+		d.CancelOverdue(o.sender.engine.dispatcher.LoadPool(o.sender.records, o.key.Destination, true))
+	} else {
+		d.Cancel()
+	}
 	d.outbox.finishDelivery(0, message)
 }
 
@@ -170,6 +174,11 @@ func (d *delivery) handleResult(result *keelsonv1.DeliveryResult) {
 			d.acceptLateSuccess(min(result.DeliveredCount, d.effectCount))
 		}
 		return
+	}
+	if s := d.outbox.sender; result.DeliveredCount > 0 && d.member != nil {
+		if retries := s.engine.dispatcher.FindPool(s.records, d.outbox.key.Destination, true); retries != nil {
+			retries.EndOverdueWait()
+		}
 	}
 	if d.outbox.losses = (dispatch.LossCounts{}); d.outbox.key.IsSinkRequest() {
 		d.outbox.finishAttempt(result)

@@ -169,3 +169,25 @@ func TestLateSuccessOfSinkRemovesOnlyItsOwnEffects(t *testing.T) {
 		}
 	}
 }
+
+// The sink runs its deliveries in order, and ignores their cancellation.
+func TestSinkWithLongQueueWorksOffItsBacklog(t *testing.T) {
+	const effectCount, deliveriesPerSecond = 1700, 10
+	f := newFixture(t)
+	f.addWorker(1)
+	for index := range effectCount {
+		f.runCall(fmt.Sprint(index), makeSinkResult("charge"))
+	}
+	runCount := 0
+	for ; runCount < len(f.deliveries); runCount++ {
+		if runCount == 3*effectCount {
+			t.Fatalf("the sink has run %d deliveries, and has %d more", runCount, len(f.deliveries)-runCount)
+		}
+		if f.finishDelivery(f.deliveries[runCount], 1); runCount%deliveriesPerSecond == 0 {
+			f.advanceTime(time.Second)
+		}
+		if runCount == effectCount {
+			testutil.RequireValue(t, "the undelivered effects after the first deliveries", f.getRecords().Counters.EffectCount, 0)
+		}
+	}
+}
