@@ -235,6 +235,7 @@ func damageProgress(i *injector) bool {
 // garbleProgress lets a record show through that is entryCount entries older, and knows of no copy and no damage.
 func (n *node) garbleProgress(partitionID id.Partition, entryCount uint64) {
 	n.world.writeTrace("%s loses the progress of partition %v", n.name, partitionID)
+	getState[splitOracle](n.world).recordLostProgress(n, partitionID)
 	progress := n.data.partitions[partitionID].progress
 	older := &wire.Progress{CopyEpoch: progress.CopyEpoch, AppliedIndex: max(progress.AppliedIndex, entryCount+1) - entryCount}
 	older.ExpiryHorizon = progress.ExpiryHorizon

@@ -37,7 +37,11 @@ type writtenSplit struct {
 // isSplit accepts a nil r.
 func (r *partitionRecord) isSplit() bool { return r != nil && len(r.children) > 0 }
 
-type splitOracle struct{ world *world }
+type splitOracle struct {
+	world *world
+	// hasLostProgress holds the replicas whose progress record a fault has damaged. A restart clears the other signs of that.
+	hasLostProgress map[copyKey]bool
+}
 
 func setUpSplitOracle(w *world) {
 	o := getState[splitOracle](w)
@@ -254,6 +258,13 @@ func (o *splitOracle) splitPartition(parent *partitionRecord, origin *wire.Split
 	}
 }
 
+func (o *splitOracle) recordLostProgress(n *node, partitionID id.Partition) {
+	if o.hasLostProgress == nil {
+		o.hasLostProgress = map[copyKey]bool{}
+	}
+	o.hasLostProgress[copyKey{n.storeID, partitionID}] = true
+}
+
 // checkChunkRequest requires a cause for each copy of a child's initial member that could have been a clone.
 func (o *splitOracle) checkChunkRequest(n *node, request *wire.PeerMessage) {
 	w := o.world
@@ -263,7 +274,8 @@ func (o *splitOracle) checkChunkRequest(n *node, request *wire.PeerMessage) {
 	}
 	w.counters["path: child copied over the network"]++
 	held := getState[deletionOracle](w).copies[copyKey{n.storeID, child.parent.id}]
-	hasDamage := n.data.hasFileDamage || n.database.damage.GetSequence() > 0 || w.oracle.getStore(n.storeID).isDamaged
+	hasDamage := n.data.hasFileDamage || n.database.damage.GetSequence() > 0 || w.oracle.getStore(n.storeID).isDamaged ||
+		o.hasLostProgress[copyKey{n.storeID, child.parent.id}]
 	if !hasDamage && !held.isTombstone && !child.parent.forks.permitsQuarantine() && !child.forks.permitsQuarantine() {
 		w.reportViolation("needless copy: %s fetches partition %v over the network, although it has the parent", n.name, child.id)
 	}
