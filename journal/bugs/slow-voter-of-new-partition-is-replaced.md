@@ -21,3 +21,6 @@ The test then passed three runs on 7 cores, with 1.2 times the mean primaries, n
 **Wrong guess.** A restarted node's first seconds would make it an outlier, so that the next batch would not wait for it. No log showed that.
 
 **Tests.** `TestCreationWaitsForSlowVoter`, `TestCreationOfLargeTableChangesNoWeight` and `TestSmallBudgetLeavesRoomForGarbage`.
+
+**Voters that are slower still** are replaced as before, but the copy now prefers a node that adds no peer, as does that for a higher replica count. A repair of a lost node stays wide.
+With 2 of 48 fake nodes that create no replica, the others had up to 16 peers, and now have 7 or 8 (`TestTableOnSlowNodesStaysInItsCells`). The two slow ones end with 14, instead of 14 and 21.

@@ -33,6 +33,7 @@ type fakeNode struct {
 	storeList         *wire.StoreList
 	dropsStoreLists   bool
 	getsNoChunk       bool
+	getsNoReset       bool
 	hasDamagedList    bool
 	quarantinedStores []*wire.QuarantinedStore
 
@@ -151,6 +152,7 @@ func (c *fakeCluster) runNodes() {
 func (c *fakeCluster) deliverMessage(sender *fakeNode, message memhost.Message) {
 	receiver := c.nodesByID[message.To]
 	isHeld := (c.holdsCopies || sender.getsNoChunk) && message.Content.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST
+	isHeld = isHeld || receiver.getsNoReset && message.Content.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET
 	isCut := slices.Contains(sender.cutPeers, receiver) || slices.Contains(receiver.cutPeers, sender)
 	if receiver.isRunning() && !sender.isCutOff && !receiver.isCutOff && !isCut && !isHeld {
 		receiver.getHost().HandleMessage(sender.getIdentity(), message.Content)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,4 +64,25 @@ func TestCreationWaitsForSlowVoter(t *testing.T) {
 	testutil.RequireValue(t, "the partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 6)
 	c.runFor(2 * time.Second)
 	testutil.RequireValue(t, "the partitions without a primary after the timeout", c.getStatus().PartitionsWithoutPrimary, 0)
+}
+
+// Two nodes take so long to create their replicas that the manager replaces them as missing.
+func TestTableOnSlowNodesStaysInItsCells(t *testing.T) {
+	c := startCluster(t, 48, 8, 1, view.Options{})
+	slow := []*fakeNode{c.nodes[0], c.nodes[9]}
+	c.dropsCommand = func(n *fakeNode, command *wire.ReplicaCommand) bool {
+		return n.getsNoReset && command.Type == wire.CommandType_COMMAND_TYPE_SEAL
+	}
+	slow[0].getsNoReset, slow[1].getsNoReset = true, true
+	c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "events", PartitionCount: 480}, &keelsonv1.CreateTableResponse{})
+	c.runUntil(time.Minute, "the missing voters are replaced", func() bool { return c.getStatus().CopiesTotal >= 30 })
+	slow[0].getsNoReset, slow[1].getsNoReset = false, false
+	c.runUntilIdle()
+	var peerCounts []int
+	for _, n := range c.listOthers(slow...) {
+		peerCounts = append(peerCounts, c.leader.nodes.GetNode(n.getID()).CountPeers())
+	}
+	if slices.Max(peerCounts) > 9 {
+		t.Errorf("the peer counts are %v, expected at most 9", peerCounts)
+	}
 }

@@ -159,6 +159,15 @@ func compareReplicaLoads(a, b *Node) int { return a.getReplicaLoad().compareTo(b
 // there is none now. It never trades spread or space for an inspected node with fewer than copyLimit copies. With math.MaxInt it
 // returns a node that can take the replica now or later.
 func ChooseTarget(nodes, kept, excluded []*Node, replicaBytes float64, copyLimit int) *Node {
+	return chooseTarget(nodes, kept, excluded, replicaBytes, copyLimit, PeerLimit)
+}
+
+// ChooseTargetInCell is ChooseTarget, but prefers the peers of kept while they have a free copy.
+func ChooseTargetInCell(nodes, kept, excluded []*Node, replicaBytes float64, copyLimit int) *Node {
+	return chooseTarget(nodes, kept, excluded, replicaBytes, copyLimit, 0)
+}
+
+func chooseTarget(nodes, kept, excluded []*Node, replicaBytes float64, copyLimit, peerLimit int) *Node {
 	var best *Node
 	bestDrawback := math.MaxInt
 	bestExcess := 0
@@ -178,7 +187,7 @@ func ChooseTarget(nodes, kept, excluded []*Node, replicaBytes float64, copyLimit
 		if best != nil && bestExcess == 0 && compareReplicaLoads(n, best) >= 0 {
 			continue
 		}
-		excess := countExcessPeers(n, kept)
+		excess := countExcessPeers(n, kept, peerLimit)
 		if best == nil || excess < bestExcess || excess == bestExcess && compareReplicaLoads(n, best) < 0 {
 			best = n
 			bestExcess = excess
@@ -187,14 +196,14 @@ func ChooseTarget(nodes, kept, excluded []*Node, replicaBytes float64, copyLimit
 	return best
 }
 
-// countExcessPeers returns the number of new pairs of n and a node of kept that take a side beyond PeerLimit.
-func countExcessPeers(n *Node, kept []*Node) int {
+// countExcessPeers returns the number of new pairs of n and a node of kept that take a side beyond peerLimit.
+func countExcessPeers(n *Node, kept []*Node, peerLimit int) int {
 	count := 0
 	peerCount := len(n.peers)
 	for _, other := range kept {
 		if n.findPeer(other) < 0 {
 			peerCount++
-			if peerCount > PeerLimit || len(other.peers) >= PeerLimit {
+			if peerCount > peerLimit || len(other.peers) >= peerLimit {
 				count++
 			}
 		}

@@ -116,6 +116,10 @@ func (rp *Repairer) ChooseRepairTarget(p *view.Partition, replaced state.Member,
 	if copyLimit != math.MaxInt {
 		excluded = rp.failures.listDelayed(excluded, rp.term.Now)
 	}
+	if replaced.Replica == 0 {
+		// No node has left the cell, so no later replacement would take a stray back.
+		return placement.ChooseTargetInCell(rp.nodes.Loads, kept, excluded, replicaBytes, copyLimit)
+	}
 	return placement.ChooseTarget(rp.nodes.Loads, kept, excluded, replicaBytes, copyLimit)
 }
 
