@@ -129,7 +129,7 @@ func (c *cluster) fetchRouting() error {
 	defer requests.Wait()
 	ctx, cancel := context.WithTimeout(c.lifetime, refreshTimeout)
 	defer cancel()
-	sources := c.listServers()
+	sources := c.listRoutingSources()
 	sources = sources[:min(len(sources), maxRefreshSources)]
 	results := make(chan error, len(sources))
 	downloadPermit := make(chan struct{}, 1)

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
@@ -17,6 +19,8 @@ const (
 	replacementIntervalPerPartition = 300 * time.Microsecond
 	// stallGap without a failing operation ends a stall.
 	stallGap = time.Second
+	// A client with fewer than minSourceCount responsive connections takes its replacement from a further node.
+	minSourceCount = 3
 )
 
 type replacementState struct {
@@ -39,6 +43,26 @@ func (c *cluster) suggestReplacementLocked(startTime time.Time) {
 		state.isDue = true
 		c.requestRefreshLocked()
 	}
+}
+
+// listRoutingSources is listServers, except before a replacement. The few nodes that the client knows may be cut off from the
+// manager, and their routing may name only replicas that are gone.
+func (c *cluster) listRoutingSources() []*peer {
+	servers := c.listServers()
+	responsiveCount := slices.IndexFunc(servers, func(server *peer) bool {
+		connected := server.connection.Load()
+		return connected == nil || connected.isUnresponsive()
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.replacement.isDue || responsiveCount <= 0 || responsiveCount >= minSourceCount {
+		return servers
+	}
+	others := servers[responsiveCount:]
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	// The responsive ones follow the first two, so that a network partition delays the refresh by two hedges at most.
+	firstCount := min(len(others), 2)
+	return slices.Concat(others[:firstCount], servers[:responsiveCount], others[firstCount:])
 }
 
 // maybeDiscardRoutingLocked lets a full update replace the routing and the hints, whatever its version.

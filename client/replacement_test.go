@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -25,4 +27,24 @@ func TestClientFollowsClusterThatWasRestored(t *testing.T) {
 		_, err := c.Put(t.Context(), findKey(), "", nil)
 		testutil.RequireNoError(t, err)
 	}
+}
+
+// The only replica that the client's endpoint knows is gone, so no hint leads to the new one.
+func TestClientLeavesEndpointWithOutdatedRouting(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.Start(t, func(int, *wire.Request) *wire.Response { return makeWriteResponse() })
+	moveReplica := func(nodeID uint64) {
+		cluster.PublishRouting(t, &wire.RoutingUpdate{Partitions: []*wire.PartitionRoute{
+			{Partition: uint64(id.MakePartition(fakecluster.TableID, 0)), Number: nodeID, Primary: nodeID, Voters: []uint64{nodeID}},
+		}})
+	}
+	moveReplica(2)
+	cluster.FreezeRouting(t, 0)
+	moveReplica(3)
+	cluster.Nodes[1].Stop()
+	c, err := client.New(cluster.ListEndpoints()[:1], client.WithDefaultTimeout(time.Minute))
+	testutil.RequireNoError(t, err)
+	defer c.Close()
+	_, err = c.Put(t.Context(), findKey(), "", nil)
+	testutil.RequireNoError(t, err)
 }

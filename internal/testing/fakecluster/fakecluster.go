@@ -3,6 +3,7 @@
 package fakecluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -34,6 +35,9 @@ type Node struct {
 	Silent atomic.Bool
 	// Stop closes the node's listener and connections.
 	Stop func()
+
+	// frozenTable replaces the cluster's routing unless it is nil. Cluster.mutex guards it.
+	frozenTable *routing.Table
 }
 
 // Cluster is a set of scripted nodes. Partition i starts with node i%NodeCount as its primary, under number 1.
@@ -90,6 +94,17 @@ func (c *Cluster) PublishRouting(t testing.TB, update *wire.RoutingUpdate) {
 	update.BaseVersion = c.table.GetVersion()
 	update.Version = c.table.GetVersion() + 1
 	if err := c.table.Apply(update); err != nil {
+		t.Error(err)
+	}
+}
+
+// FreezeRouting makes a node keep the present routing, like one that is cut off from the manager.
+func (c *Cluster) FreezeRouting(t testing.TB, node int) {
+	t.Helper()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.Nodes[node].frozenTable = routing.New()
+	if err := c.Nodes[node].frozenTable.Apply(c.table.MakeUpdate(0, 0)); err != nil {
 		t.Error(err)
 	}
 }
@@ -157,7 +172,7 @@ func (c *Cluster) answerRequest(node int, request *wire.Request) *wire.Response 
 		time.Sleep(time.Duration(c.RoutingDelay.Load()))
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return &wire.Response{Routing: c.table.MakeUpdate(request.Routing.Generation, request.Routing.Version)}
+		return &wire.Response{Routing: cmp.Or(c.Nodes[node].frozenTable, c.table).MakeUpdate(request.Routing.Generation, request.Routing.Version)}
 	}
 	return c.handle(node, request)
 }
