@@ -15,4 +15,5 @@ segment, of the filler and of `synced-bounds`. Only the last counted as a lack o
 **Cost.** btrfs has no checksums for such files, so its RAID does not repair a WAL. The WAL's own checksums still find the damage.
 
 **Tests.** `TestRefusedOverwriteIsRetryable`, `TestOpenRepeatsRefusedOverwriteOfLastBatch`, and on real processes `TestNoNodeExitsOnFullDiskThatCopiesOnWrite`.
-CI mounts no btrfs. On loop devices, five fills of three volumes ended no node, and 10 of 10 gets succeeded. ZFS was not tried.
+CI mounts no btrfs. On loop devices, five fills of three volumes ended no node, and 10 of 10 gets succeeded. Neither did fills after `cp --reflink` of the stores, on btrfs and XFS, with the manager's disk too.
+Nine fills and some power losses under a checked load gave no exit and no violation. ZFS was not tried.

@@ -1,6 +1,6 @@
 # A node did not start on a disk that another program kept full
 
-**Found by** an independent reading of the storage, and then shown on real processes. With `--memory 256MiB` and one partition, 1 of 12 nodes that had taken 300 MiB never finished its start.
+**Found by** an independent reading of the storage, and then shown on real processes. With `--memory 256MiB` and one partition, 1 of 12 nodes that had taken about 300 MiB did not finish its start in 43 s.
 
 **Cause.** A start deletes the runs that no manifest lists, and writes them again from the WAL. The other program took their blocks. The replay then waited for space as soon as
 one shard's memtables exceeded that shard's part of the memory, which is an eighth of the node's at most. The writes since the last checkpoint can be half of it, and all in one shard.
