@@ -33,7 +33,16 @@ func (c *testCluster) startPairedPrimary(tableID id.Table) *Primary {
 }
 
 func TestPrimariesWithoutQuorumBlockNoOtherAndHaveBoundedMemory(t *testing.T) {
-	const limitBytes, entryBytes = 4 << 10, 1 << 10
+	t.Run("cut off", func(t *testing.T) {
+		testPrimariesWithoutQuorum(t, func(n *testNode, isFaulty bool) { n.isCutOff = isFaulty })
+	})
+	t.Run("stalled disk", func(t *testing.T) {
+		testPrimariesWithoutQuorum(t, func(n *testNode, isFaulty bool) { n.isSyncBlocked = isFaulty })
+	})
+}
+
+func testPrimariesWithoutQuorum(t *testing.T, setFault func(n *testNode, isFaulty bool)) {
+	const limitBytes, entryBytes = 64 << 10, 16 << 10
 	c := newTestCluster(t)
 	host := c.nodes[0].host
 	host.config.UnappliedBytes = limitBytes
@@ -41,7 +50,7 @@ func TestPrimariesWithoutQuorumBlockNoOtherAndHaveBoundedMemory(t *testing.T) {
 	for index := range id.Table(16) {
 		paired = append(paired, c.startPairedPrimary(2+index))
 	}
-	c.nodes[2].isCutOff = true
+	setFault(c.nodes[2], true)
 	var code wire.Code
 	for range 10 {
 		for _, primary := range paired {
@@ -59,7 +68,7 @@ func TestPrimariesWithoutQuorumBlockNoOtherAndHaveBoundedMemory(t *testing.T) {
 	if host.unappliedBytes <= limitBytes || host.unappliedBytes > limitBytes+2*entryBytes {
 		t.Fatalf("unappliedBytes is %d, expected about one entry above %d", host.unappliedBytes, limitBytes)
 	}
-	c.nodes[2].isCutOff = false
+	setFault(c.nodes[2], false)
 	c.advanceTime(5 * time.Second)
 	testutil.RequireValue(t, "the bytes of isolated primaries", host.isolated.unappliedBytes, 0)
 }

@@ -331,7 +331,7 @@ func (p *Primary) handleTick() {
 		isActive = f.handleTick() || isActive
 	}
 	p.evictEntries()
-	p.isolation.updateCount()
+	p.isolation.handleTick()
 	p.confirmation.hedgeRound()
 	p.verification.Continue()
 	if awaitsManager && h.now >= p.nextReadyResponse {
