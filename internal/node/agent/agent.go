@@ -259,7 +259,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 		a.admin.handleAdminResponse(message.AdminResponse)
 	}
 	isNewTerm := header.LeaderTerm != a.managers.term
-	if !a.acceptLeader(header, message.Assignment) {
+	if a.isFromUnknownManager(message) || !a.acceptLeader(header, message.Assignment) {
 		return
 	}
 	a.recordLeaderPath(message, isNewTerm)
