@@ -23,6 +23,9 @@ With one such disk and a crashed primary, the failover stayed at its seal.
 | Accept no entry beyond the ballast | A secondary drops such entries, so the first burst of each new node would wait for timeouts of 300 ms |
 | The manager asks the heartbeats whether a quorum is full | It cannot tell a stall of writes from one of reads, and the second needs a failover on any disk |
 
+The first version had a bug that CI found in `TestNodesWithoutQuotaServeReadsAndFailOver`. Only a failed sync had revealed a quota, and the sync now succeeded, so puts used up all the ballast.
+A node now counts as full as soon as its WAL asks for a file (`TestWritesBeyondQuotaLeaveBallastForFailovers`).
+
 **Cost.** Up to a quarter of the reserve in disk space, and at most half of the node's data. [The ballast is finite](../failover-gaps.md#a-disk-that-stores-nothing).
 
 **Tests.** `TestFullDiskContinuesInBallast` (with a failure at each operation), `TestLogBallastFollowsDataAndOutlastsFullDisk`, `TestWriteThatWaitsForSpaceCausesNoSeal`,

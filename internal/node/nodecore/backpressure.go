@@ -89,6 +89,12 @@ func (n *Node) IsDiskStalled() bool {
 // IsDiskFull reports whether the node refuses writes for lack of space.
 func (n *Node) IsDiskFull() bool { return n.space.isFull.Load() }
 
+// ReportFullDisk follows an allocation of the WAL that has failed. The node refuses writes, and measures its space after that sync.
+func ReportFullDisk(n *Node) {
+	n.space.isFull.Store(true)
+	n.space.nextCheckPosition.Store(0)
+}
+
 // getSpareBytes counts the records that wait for a sync, because many primaries can send theirs between two measurements.
 func (m *spaceMonitor) getSpareBytes() uint64 {
 	limit := m.exhaustedPosition.Load()

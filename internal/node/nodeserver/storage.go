@@ -25,8 +25,8 @@ type nodeDirectory struct {
 	retentionBytes uint64
 	// maxFileBytes lets the merge of a file fit in the reserve of a full disk.
 	maxFileBytes int64
-	// hasFailedFlush means that the store has lacked space since the latest CheckSpace.
-	hasFailedFlush atomic.Bool
+	// hasFailedAllocation means that the store or the WAL has lacked space since the latest CheckSpace.
+	hasFailedAllocation atomic.Bool
 }
 
 // newNodeDirectory limits the WAL's retention to a quarter of the disk.
@@ -43,12 +43,19 @@ func (n *node) newNodeDirectory() (*nodeDirectory, error) {
 }
 
 func (d *nodeDirectory) CheckSpace(usedBytes uint64) (datadir.Space, error) {
-	return d.space.Check(usedBytes, d.hasFailedFlush.Swap(false) || d.node.core.IsDiskFull())
+	return d.space.Check(usedBytes, d.hasFailedAllocation.Swap(false) || d.node.core.IsDiskFull())
+}
+
+// TakeFile implements wal.Ballast. The WAL's sync then succeeds, so only this call reveals a quota that statfs does not report.
+func (d *nodeDirectory) TakeFile(minBytes int64, rename func(path string) error) bool {
+	d.hasFailedAllocation.Store(true)
+	nodecore.ReportFullDisk(d.node.core)
+	return d.space.TakeFile(minBytes, rename)
 }
 
 func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node
-	n.database, n.engine, err = openStore(d.GetStorePath(), store.Options{OnDiskFull: func() { d.hasFailedFlush.Store(true) }, Options: engine.Options{
+	n.database, n.engine, err = openStore(d.GetStorePath(), store.Options{OnDiskFull: func() { d.hasFailedAllocation.Store(true) }, Options: engine.Options{
 		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.loop.pacer.GetBackgroundCores, Logger: n.logger,
 		AwaitCore: n.loop.gate.AwaitSlot, AwaitCopyStep: n.awaitCopyStep, OnDamage: n.core.HandleDamage, Arena: n.arena,
 	}}, runengine.Options{
@@ -70,7 +77,7 @@ func openStore(directory string, common store.Options, options runengine.Options
 
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {
 	options := wal.Options{
-		SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads, Ballast: d.space,
+		SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads, Ballast: d,
 		RetryWhileFull: d.retryWhileFull,
 	}
 	d.node.log, err = wal.Open(d.GetWALPath(), options, visit)

@@ -24,7 +24,7 @@ func (m *SpaceMonitor) resizeLogBallast(availableBytes, reserveBytes, usedBytes 
 	return nil
 }
 
-// TakeFile implements wal.Ballast. It passes the small files last, and from the highest index down.
+// TakeFile is that of wal.Ballast. It passes the small files last, and from the highest index down.
 func (m *SpaceMonitor) TakeFile(minBytes int64, rename func(path string) error) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -77,18 +78,23 @@ func waitForCall(t *testing.T, cluster *harness.Cluster, description string, cal
 	cluster.WaitUntil(harness.RecoveryTimeout, description, func() error { return runAttempt(t, call) })
 }
 
-// checkFullDisks requires the behavior of full disks after fillDisks, and a recovery after the function that it returns.
-func checkFullDisks(t *testing.T, cluster *harness.Cluster, fillDisks func() (freeSpace func())) {
-	store, expected := cluster.NewClient(), []byte("in-transit")
-	_, err := store.Put(t.Context(), "early", "", expected)
-	testutil.RequireNoError(t, err)
-	freeSpace := fillDisks()
+func waitForRefusal(t *testing.T, cluster *harness.Cluster, store *client.Client) {
+	t.Helper()
 	cluster.WaitUntil(harness.RecoveryTimeout, "a put is refused", func() error {
 		if err := putLargeItem(t, store, "large"); !errors.Is(err, client.ErrResourceExhausted) {
 			return errors.Join(fmt.Errorf("expected %w", client.ErrResourceExhausted), err)
 		}
 		return nil
 	})
+}
+
+// checkFullDisks requires the behavior of full disks after fillDisks, and a recovery after the function that it returns.
+func checkFullDisks(t *testing.T, cluster *harness.Cluster, fillDisks func() (freeSpace func())) {
+	store, expected := cluster.NewClient(), []byte("in-transit")
+	_, err := store.Put(t.Context(), "early", "", expected)
+	testutil.RequireNoError(t, err)
+	freeSpace := fillDisks()
+	waitForRefusal(t, cluster, store)
 	getItem := func(ctx context.Context) error {
 		item, err := store.Get(ctx, "early", "")
 		if err == nil && !bytes.Equal(item.Value, expected) {
@@ -126,6 +132,26 @@ func TestNodesWithoutQuotaServeReadsAndFailOver(t *testing.T) {
 		setExceeded(true)
 		return func() { setExceeded(false) }
 	})
+}
+
+func TestWritesBeyondQuotaLeaveBallastForFailovers(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Shape: singlePartition, DiskFaults: true})
+	store := cluster.NewClient()
+	waitForCall(t, cluster, "a put succeeds", func(context.Context) error { return putLargeItem(t, store, "early") })
+	for _, node := range cluster.ListNodes() {
+		node.Disk.SetQuotaExceeded(true)
+	}
+	waitForRefusal(t, cluster, store)
+	isAllocated := func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() > 0
+	}
+	for _, node := range cluster.ListNodes() {
+		if !slices.ContainsFunc(node.ListDataFiles("BALLAST-[0-9]"), isAllocated) {
+			t.Errorf("%s has no ballast left", node)
+		}
+	}
 }
 
 func TestManagerWithoutInodesStartsNewSegment(t *testing.T) {
