@@ -66,7 +66,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	LostRange:     {critical, "operations/recovery.md#a-range-that-every-replica-has-lost"},
 	ManagerMember: {warning, "operations/deploy.md#replace-a-manager-member"},
 	ManagerState:  {critical, "operations/runbooks.md#the-manager-has-no-leader"},
-	Network:       {warning, "internals/control-plane.md#working-voters"},
+	Network:       {warning, "operations/runbooks.md#nodes-do-not-reach-each-other"},
 	NodesNeeded:   {warning, "operations/runbooks.md#a-node-is-down"},
 	Other:         {warning, "operations/runbooks.md#runbooks"},
 	Overload:      {warning, "operations/runbooks.md#a-node-is-overloaded"},

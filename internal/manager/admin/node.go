@@ -42,7 +42,7 @@ func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
 			State:    string(n.GetState()),
 			Draining: n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE, Drained: nh.isDrainComplete(n, n.Record.Drain),
 			DiskFull:     n.IsFull,
-			ReplicaCount: uint32(len(n.Partitions)), PrimaryCount: uint32(nh.nodes.CountPrimaries(n)),
+			ReplicaCount: uint32(len(n.Partitions)), PrimaryCount: uint32(nh.countServingPrimaries(n)),
 			PeerCount:      uint32(n.CountPeers()),
 			DiskTotalBytes: n.DiskTotalBytes, DiskFreeBytes: n.DiskFreeBytes,
 			UsedBytes: n.UsedBytes, SoftwareVersion: n.SoftwareVersion,
@@ -60,6 +60,15 @@ func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
 	}
 	slices.SortFunc(response.Nodes, func(a, b *keelsonv1.NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
 	return response
+}
+
+func (nh *NodeHandler) countServingPrimaries(n *view.Node) (count int) {
+	for _, p := range n.Partitions {
+		if p.Primary == n.ID && nh.nodes.HasPrimary(p) && !p.Health.IsUnavailable() {
+			count++
+		}
+	}
+	return count
 }
 
 func (nh *NodeHandler) handleDrainNode(call *Call, request *keelsonv1.DrainNodeRequest) {

@@ -88,7 +88,7 @@ func (ph *PartitionHandler) describePartition(
 	p *view.Partition, answers []view.Answer,
 ) *keelsonv1.DescribePartitionResponse {
 	response := &keelsonv1.DescribePartitionResponse{
-		Table: p.Table.Info.Name, Partition: p.ID.GetIndex(), Health: p.Health.State, Number: p.Number.String(),
+		Table: p.Table.Info.Name, Partition: p.ID.GetIndex(), Health: ph.tables.GetPublicHealth(p), Number: p.Number.String(),
 		RecoveryCount: p.RecoveryCount, Reconfiguration: ph.describeReconfiguration(p), Copy: ph.describeCopy(p),
 	}
 	response.Problem, response.Remedy = ph.explainDamage(p, answers)
@@ -179,6 +179,9 @@ func (ph *PartitionHandler) ExplainHealth(p *view.Partition) (problem, remedy st
 			"Check the disks of the voters and the network between them."
 	case p.Health.IsUnavailable():
 		return "A reconfiguration is choosing a primary.", "It completes by itself."
+	case p.Health.IsReadOnly:
+		return fmt.Sprintf("Writes are refused, because too few voters have space: %s.", ph.nodes.DescribeVoters(p)),
+			"Free space on the full nodes, or start or add nodes."
 	case !p.Health.IsUnderReplicated:
 		return "", ""
 	}

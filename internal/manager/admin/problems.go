@@ -84,15 +84,7 @@ func (re *Reporter) addCopyProblems(problems *problem.List, status *keelsonv1.Ge
 func (re *Reporter) addSpreadProblem(
 	problems *problem.List, kind problem.Kind, domain string, getCount func(*view.Table) int,
 ) {
-	var tableNames []string
-	total := 0
-	for _, t := range re.tables.All {
-		if count := getCount(t); count > 0 {
-			tableNames = append(tableNames, t.Info.Name)
-			total += count
-		}
-	}
-	if total > 0 {
+	if total, tableNames := re.sumOverTables(getCount); total > 0 {
 		problems.Addf(kind, "%d partitions would lose their quorum with one %s. Tables with such partitions: %s.",
 			total, domain, formatSample(tableNames))
 	}

@@ -38,6 +38,9 @@ type Reporter struct {
 	quarantineHandler *QuarantineHandler
 	clockHandler      *ClockHandler
 	planner           *split.Planner
+
+	// availableTime is that of the latest tick in which every partition had a primary.
+	availableTime time.Duration
 }
 
 func NewReporter(
@@ -101,6 +104,7 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 		status.RebuildAwaitedNodes = re.rebuilder.ListAwaitedNames()
 		problems.Add(problem.ManagerState, re.rebuilder.ListRebuildBlockers(&keelsonv1.ContinueRebuildRequest{})...)
 	} else {
+		re.addOutageProblems(&problems, status)
 		re.addClusterProblems(&problems, status)
 		re.addNodeProblems(&problems)
 		problems.Add(problem.SplitBlocked, re.planner.ListWarnings()...)
@@ -142,7 +146,7 @@ func (re *Reporter) handleGetPartitionMap(call *Call, request *keelsonv1.GetPart
 	} else if t := call.requireTable(request.Table); t != nil {
 		response := &keelsonv1.GetPartitionMapResponse{Health: make([]byte, 0, len(t.Partitions))}
 		for index, slot := range t.Leaves.IterateSlots() {
-			response.Health = append(response.Health, byte(t.Partitions[slot].Health.State))
+			response.Health = append(response.Health, byte(re.tables.GetPublicHealth(t.Partitions[slot])))
 			if t.Leaves.CountSplits() > 0 {
 				response.Indexes = append(response.Indexes, index)
 			}

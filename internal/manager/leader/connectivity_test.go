@@ -22,12 +22,12 @@ func (c *fakeCluster) cutLinks(n *fakeNode, duration time.Duration, peers ...*fa
 	c.runFor(2 * time.Second)
 }
 
-func (c *fakeCluster) requireNetworkProblem(expected string) {
+func (c *fakeCluster) requireProblem(kind problem.Kind, expected string) {
 	c.t.Helper()
 	if status := c.getStatus(); !slices.ContainsFunc(status.Problems, func(p *keelsonv1.Problem) bool {
-		return p.Kind == string(problem.Network) && strings.Contains(p.Message, expected)
+		return p.Kind == string(kind) && strings.Contains(p.Message, expected)
 	}) {
-		c.t.Errorf("no network problem contains %q; status is {%v}", expected, status)
+		c.t.Errorf("no problem of the kind %s contains %q; status is {%v}", kind, expected, status)
 	}
 }
 
@@ -49,7 +49,7 @@ func TestCutOffNodeIsReportedAndReplaced(t *testing.T) {
 	if status := c.getStatus(); int(status.PartitionsUnderReplicated) != len(n.Partitions) || status.CopiesQueued+status.CopiesActive != 0 {
 		t.Errorf("status is {%v}, expected %d under-replicated partitions and no copy", status, len(n.Partitions))
 	}
-	c.requireNetworkProblem("Node node-5 reaches the manager")
+	c.requireProblem(problem.Network, "Node node-5 reaches the manager")
 	if cutOff.response.CutOffReason == "" || c.nodes[0].response.CutOffReason != "" {
 		t.Errorf("cut_off_reason is %q for node-5 and %q for node-0", cutOff.response.CutOffReason, c.nodes[0].response.CutOffReason)
 	}
@@ -89,7 +89,7 @@ func TestCutLinkBetweenSecondariesProtectsPrimary(t *testing.T) {
 	if status := c.getStatus(); status.PartitionsUnderReplicated != 1 {
 		t.Errorf("status is {%v}, expected 1 under-replicated partition", status)
 	}
-	c.requireNetworkProblem("Pairs of nodes")
+	c.requireProblem(problem.Network, "Pairs of nodes")
 	if names := c.listUpgradableNodes(); len(names) != 2 || slices.Contains(names, voters[0].heartbeat.Name) {
 		t.Errorf("the upgrade restarts %v, expected both secondaries", names)
 	}
@@ -182,7 +182,7 @@ func TestNodeThatRefusesConnectionsLosesItsPrimaries(t *testing.T) {
 	if n.PrimaryCount != 0 {
 		t.Errorf("node-3 has %d primaries, expected 0", n.PrimaryCount)
 	}
-	c.requireNetworkProblem("cannot open a connection to its address node-3:7410")
+	c.requireProblem(problem.Network, "cannot open a connection to its address node-3:7410")
 	c.nodes[0].heartbeat.LinkFaults, c.nodes[1].heartbeat.LinkFaults = nil, nil
 	c.runUntilIdle()
 	if n.PrimaryCount == 0 {

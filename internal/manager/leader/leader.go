@@ -206,6 +206,7 @@ func (l *Leader) handleTick() {
 	l.parents.CollectParents()
 	l.planner.StartSplits()
 	l.balancer.BalanceCluster()
+	l.reporter.TrackOutage()
 }
 
 // Stop ends the term and fails the admin calls in progress.

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -337,8 +339,10 @@ func TestWidespreadStallsReplaceFewPrimariesAtATime(t *testing.T) {
 			c.writeEntry(c.getPartition(index).ID)
 		}
 		c.runFor(500 * time.Millisecond)
-		if status := c.getStatus(); status.PartitionsWithoutPrimary > 2*reconfigure.MaxWidespreadStallCount || len(status.Warnings) != 1 {
-			t.Fatalf("expected at most %d partitions without a primary, and a warning; status is {%v}", 2*reconfigure.MaxWidespreadStallCount, status)
+		status := c.getStatus()
+		others := slices.DeleteFunc(slices.Clone(status.Problems), func(p *keelsonv1.Problem) bool { return p.Kind == string(problem.Unavailable) })
+		if status.PartitionsWithoutPrimary > 2*reconfigure.MaxWidespreadStallCount || len(others) != 1 || others[0].Kind != string(problem.Overload) {
+			t.Fatalf("expected at most %d partitions without a primary, and a warning of overload; status is {%v}", 2*reconfigure.MaxWidespreadStallCount, status)
 		}
 	}
 	for _, n := range c.nodes {

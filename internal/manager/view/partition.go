@@ -55,6 +55,8 @@ type Partition struct {
 type Health struct {
 	State             keelsonv1.PartitionHealth
 	IsUnderReplicated bool
+	// IsReadOnly is true if the partition serves, but refuses writes for lack of space.
+	IsReadOnly bool
 	// IsSettled is true if the partition serves with the voters and settings of its table, and at most lacks space on some.
 	IsSettled  bool
 	isResizing bool
@@ -232,6 +234,7 @@ func (ts *TableSet) UpdateHealth(p *Partition) {
 	case !isServing || p.PendingNumber != 0 && current == nil:
 		next.State = keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY
 	case next.IsUnderReplicated:
+		next.IsReadOnly = ts.nodes.lacksSpace(p)
 		next.State = keelsonv1.PartitionHealth_PARTITION_HEALTH_UNDER_REPLICATED
 	case current != nil || p.HasLearner():
 		next.State = keelsonv1.PartitionHealth_PARTITION_HEALTH_MOVING
@@ -278,7 +281,16 @@ func adjustCount(count *int, before, after bool) {
 	}
 }
 
+// GetPublicHealth returns the health that the admin API shows.
+func (ts *TableSet) GetPublicHealth(p *Partition) keelsonv1.PartitionHealth {
+	if p.Health.IsReadOnly && ts.term.State.GetClusterVersion() >= id.ClusterVersion6 {
+		return keelsonv1.PartitionHealth_PARTITION_HEALTH_READ_ONLY
+	}
+	return p.Health.State
+}
+
 func (p *Partition) setHealth(next Health) {
+	adjustCount(&p.Table.ReadOnlyCount, p.Health.IsReadOnly, next.IsReadOnly)
 	adjustCount(&p.Table.UnavailableCount, p.Health.IsUnavailable(), next.IsUnavailable())
 	adjustCount(&p.Table.UnderReplicatedCount, p.Health.IsUnderReplicated, next.IsUnderReplicated)
 	adjustCount(&p.Table.resizingCount, p.Health.isResizing, next.isResizing)

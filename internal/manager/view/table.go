@@ -73,6 +73,7 @@ type Table struct {
 	VoterlessCount       int
 	UnavailableCount     int
 	UnderReplicatedCount int
+	ReadOnlyCount        int
 	resizingCount        int
 	updatingCount        int
 	RackDependentCount   int

@@ -132,6 +132,12 @@ func (ns *NodeSet) HasWorkingQuorum(p *Partition, matches func(state.Member) boo
 	return ns.HasConnectedQuorum(p, func(m state.Member) bool { return matches(m) && ns.IsReachable(m) && !ns.GetNode(m.Node).IsFull })
 }
 
+// lacksSpace reports whether a full voter leaves p without a working quorum.
+func (ns *NodeSet) lacksSpace(p *Partition) bool {
+	return slices.ContainsFunc(p.Voters, func(m state.Member) bool { return ns.IsReachable(m) && ns.GetNode(m.Node).IsFull }) &&
+		!ns.HasWorkingQuorum(p, func(m state.Member) bool { return ns.IsComplete(p, m) })
+}
+
 // KeepsQuorum reports whether p is known to serve as well as now with only the voters for which isStaying is true. A
 // partition that refuses writes for lack of space only has to keep its reads.
 func (ns *NodeSet) KeepsQuorum(p *Partition, isStaying func(state.Member) bool) bool {

@@ -61,4 +61,7 @@ func TestStatusTellsCriticalProblemsFromWarnings(t *testing.T) {
 	if !strings.Contains(text, "Critical outage") || !strings.Contains(text, "Warning late") {
 		t.Errorf("the status is %q, expected one critical problem and one warning", text)
 	}
+	if text = fmt.Sprint(formatCriticalProblems(&keelsonv1.GetStatusResponse{Problems: problems})); !strings.Contains(text, "outage") || strings.Contains(text, "late") {
+		t.Errorf("top shows %q, expected only the critical problem", text)
+	}
 }

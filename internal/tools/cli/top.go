@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -34,16 +35,31 @@ On a terminal the display is refreshed until it is interrupted.`,
 			if err != nil {
 				return err
 			}
+			status, err := invokeMethod(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+			if err != nil {
+				return err
+			}
+			rows := append(formatTraffic(response), formatCriticalProblems(status)...)
 			if *isOnce || s.json || !isTerminal(s.writer) {
-				return s.printTable(response, formatTraffic(response))
+				return s.printTable(response, rows)
 			}
 			fmt.Fprint(s.writer, clearScreen)
-			if err := s.printRows(formatTraffic(response)); err != nil || !wait.Sleep(command.Context(), topInterval) {
+			if err := s.printRows(rows); err != nil || !wait.Sleep(command.Context(), topInterval) {
 				return err
 			}
 		}
 	})
 	return command
+}
+
+// formatCriticalProblems explains rates that include refused requests, or omit the requests that reach no primary.
+func formatCriticalProblems(status *keelsonv1.GetStatusResponse) (rows [][]any) {
+	for _, found := range status.Problems {
+		if problem.IsCritical(found) {
+			rows = append(rows, nil, []any{"Critical: " + found.Message})
+		}
+	}
+	return rows
 }
 
 func formatTraffic(traffic *keelsonv1.GetTrafficResponse) [][]any {

@@ -111,8 +111,12 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			status := formatEnum(workflow.Status, workflowStatusPrefix)
+			if workflow.Paused {
+				status += ", paused until `keelson table resume-workflows " + s.table + "`"
+			}
 			rows := [][]any{
-				{"Status", formatEnum(workflow.Status, workflowStatusPrefix)},
+				{"Status", status},
 				{"Activation number", workflow.ActivationNumber},
 				{"Worker", cmp.Or(workflow.Worker, "none")},
 				{"Running method", cmp.Or(workflow.RunningMethod, "none")},

@@ -32,6 +32,8 @@ const (
 	// A quorum is reachable, and a failover is in progress, or a planned reconfiguration has lasted a second.
 	PartitionHealth_PARTITION_HEALTH_NO_PRIMARY PartitionHealth = 4
 	PartitionHealth_PARTITION_HEALTH_NO_QUORUM  PartitionHealth = 5
+	// It serves reads, but too few of its voters have space for writes. Before cluster version 6 it is UNDER_REPLICATED.
+	PartitionHealth_PARTITION_HEALTH_READ_ONLY PartitionHealth = 6
 )
 
 // Enum value maps for PartitionHealth.
@@ -43,6 +45,7 @@ var (
 		3: "PARTITION_HEALTH_UNDER_REPLICATED",
 		4: "PARTITION_HEALTH_NO_PRIMARY",
 		5: "PARTITION_HEALTH_NO_QUORUM",
+		6: "PARTITION_HEALTH_READ_ONLY",
 	}
 	PartitionHealth_value = map[string]int32{
 		"PARTITION_HEALTH_UNSPECIFIED":      0,
@@ -51,6 +54,7 @@ var (
 		"PARTITION_HEALTH_UNDER_REPLICATED": 3,
 		"PARTITION_HEALTH_NO_PRIMARY":       4,
 		"PARTITION_HEALTH_NO_QUORUM":        5,
+		"PARTITION_HEALTH_READ_ONLY":        6,
 	}
 )
 
@@ -129,7 +133,8 @@ type GetStatusResponse struct {
 	PartitionCount uint32 `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// Partitions that cannot serve: they have no primary, or their primary has no quorum.
 	PartitionsWithoutPrimary uint32 `protobuf:"varint,8,opt,name=partitions_without_primary,json=partitionsWithoutPrimary,proto3" json:"partitions_without_primary,omitempty"`
-	// Partitions with fewer live voters than their table's replica count.
+	// Partitions with fewer working voters than their table's replica count. A voter that is down, copying, full or cut off
+	// from the others does not work.
 	PartitionsUnderReplicated uint32 `protobuf:"varint,9,opt,name=partitions_under_replicated,json=partitionsUnderReplicated,proto3" json:"partitions_under_replicated,omitempty"`
 	// Finalized reconfigurations in this generation, including the first one of each partition.
 	ReconfigurationsTotal  uint64 `protobuf:"varint,10,opt,name=reconfigurations_total,json=reconfigurationsTotal,proto3" json:"reconfigurations_total,omitempty"`
@@ -5528,14 +5533,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x04 \x01(\rR\tnodeCount\"5\n" +
 	"\x17ContinueRebuildResponse\x12\x1a\n" +
-	"\bblockers\x18\x01 \x03(\tR\bblockers*\xd6\x01\n" +
+	"\bblockers\x18\x01 \x03(\tR\bblockers*\xf6\x01\n" +
 	"\x0fPartitionHealth\x12 \n" +
 	"\x1cPARTITION_HEALTH_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PARTITION_HEALTH_HEALTHY\x10\x01\x12\x1b\n" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xee\x1a\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x05\x12\x1e\n" +
+	"\x1aPARTITION_HEALTH_READ_ONLY\x10\x062\xee\x1a\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12K\n" +
 	"\n" +
