@@ -10,6 +10,8 @@ a timer, a request's timeout and an acknowledged message had not run after 60 s,
 **A wrong guess.** "The schedule waits" was first the length of the pool's list of queues. The first release resumes every queue, which empties that list, so only one workflow yielded in each batch of results.
 A pool now counts as contended for one sweep interval after that.
 
+**A further independent test** starved the type with residents, and with three periodic timers on each workflow. Due timers now return to the schedule too. A workflow with a `Run` function takes no permit, and one with a waiting call continues without it.
+
 **Cost.** In a backlog, a workflow with several messages writes its control record once more each second. Without a backlog, the check is one comparison for each step.
 
-**Tests.** `TestBusyInboxesStarveNoTimerOrMessage` and `TestBusyOutboxesStarveNoEffect`.
+**Tests.** `TestBusyInboxesStarveNoTimerOrMessage`, `TestPeriodicTimersAndResidentsStarveNoMessage` and `TestBusyOutboxesStarveNoEffect`.

@@ -3,7 +3,6 @@ package workerhub
 import (
 	"context"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -11,41 +10,56 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// outageRetention exceeds the longest backoff of the retries that renew an outage.
-const outageRetention = 3 * outbox.MaxBackoff
+const (
+	invocationTimeout = outbox.TransferTimeout * 4 / 5
+	// outageRetention is the time without a transfer after which an unavailable partition is forgotten.
+	outageRetention = 3 * outbox.MaxBackoff
+)
 
 var errReceiverUnavailable = errors.New("the receiver's partition has not answered the previous transfer")
 
-// outageSet holds the partitions whose latest transfer has timed out. It is goroutine-safe, and its zero value is empty.
+// outageSet holds the partitions that have not answered since a transfer timed out. It is goroutine-safe, and its zero
+// value is empty.
 type outageSet struct {
-	mutex    sync.Mutex
-	endTimes map[id.Partition]time.Time
+	mutex sync.Mutex
+	// useTimes has the time of each partition's latest transfer.
+	useTimes map[id.Partition]time.Time
 }
 
-func (s *outageSet) containsPartition(partition id.Partition) bool {
+// renewOutage reports whether the set has partition.
+func (s *outageSet) renewOutage(partition id.Partition) (isUnavailable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	endTime, found := s.endTimes[partition]
-	return found && time.Now().Before(endTime)
+	if _, isUnavailable = s.useTimes[partition]; isUnavailable {
+		s.useTimes[partition] = time.Now()
+	}
+	return isUnavailable
 }
 
-func (s *outageSet) recordResult(partition id.Partition, hasTimedOut bool) {
+func (s *outageSet) addOutage(partition id.Partition) (isNew bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !hasTimedOut {
-		delete(s.endTimes, partition)
-		return
+	_, found := s.useTimes[partition]
+	if s.useTimes == nil {
+		s.useTimes = map[id.Partition]time.Time{}
 	}
-	now := time.Now()
-	if s.endTimes == nil {
-		s.endTimes = map[id.Partition]time.Time{}
-	} else if _, found := s.endTimes[partition]; !found {
-		maps.DeleteFunc(s.endTimes, func(_ id.Partition, endTime time.Time) bool { return endTime.Before(now) })
+	s.useTimes[partition] = time.Now()
+	return !found
+}
+
+// tryEndOutage removes partition if it has answered, or no transfer has named it for outageRetention.
+func (s *outageSet) tryEndOutage(partition id.Partition, hasAnswered bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !hasAnswered && time.Since(s.useTimes[partition]) < outageRetention {
+		return false
 	}
-	s.endTimes[partition] = now.Add(outageRetention)
+	delete(s.useTimes, partition)
+	return true
 }
 
 func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest, isFirstAttempt bool) {
@@ -62,22 +76,39 @@ func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wir
 
 func (h *Hub) runTransfer(table *wire.Table, request *wire.TransferRequest, isFirstAttempt bool) (*wire.TransferResponse, error) {
 	partition := h.config.FindPartition(id.Table(table.Id), request.Id)
-	if isFirstAttempt && h.outages.containsPartition(partition) {
+	if h.outages.renewOutage(partition) && isFirstAttempt {
 		return nil, errReceiverUnavailable
 	}
-	body, err := request.MarshalVT()
-	if err != nil {
-		return nil, err
+	body, hasTimedOut, err := h.invokeReceiver(table.Name, request.Id, workflowcore.MethodTransfer, request)
+	if hasTimedOut && h.outages.addOutage(partition) {
+		go h.probePartition(partition, table.Name, &keelsonv1.DescribeRequest{Type: request.Type, Id: request.Id})
 	}
-	deadline := time.Now().Add(outbox.TransferTimeout * 4 / 5)
-	ctx, cancel := context.WithDeadline(h.lifetime, deadline)
-	defer cancel()
-	body, err = h.config.Invoke(ctx, table.Name, request.Id, workflowcore.MethodTransfer, body)
-	// The client can give up shortly before the deadline.
-	h.outages.recordResult(partition, err != nil && time.Until(deadline) < outbox.TransferTimeout/4)
 	if err != nil {
 		return nil, err
 	}
 	response := &wire.TransferResponse{}
 	return response, response.UnmarshalVT(body)
+}
+
+// probePartition ends an outage. A retry could not, because it may wait behind those for other partitions.
+func (h *Hub) probePartition(partition id.Partition, table string, probe *keelsonv1.DescribeRequest) {
+	for hasEnded := false; !hasEnded; {
+		_, hasTimedOut, _ := h.invokeReceiver(table, probe.Id, workflowcore.MethodDescribe, probe)
+		hasEnded = h.outages.tryEndOutage(partition, !hasTimedOut)
+	}
+}
+
+func (h *Hub) invokeReceiver(
+	table, workflowID, method string, request interface{ MarshalVT() ([]byte, error) },
+) (response []byte, hasTimedOut bool, err error) {
+	body, err := request.MarshalVT()
+	if err != nil {
+		return nil, false, err
+	}
+	deadline := time.Now().Add(invocationTimeout)
+	ctx, cancel := context.WithDeadline(h.lifetime, deadline)
+	defer cancel()
+	response, err = h.config.Invoke(ctx, table, workflowID, method, body)
+	// The client can give up shortly before the deadline.
+	return response, err != nil && time.Until(deadline) < invocationTimeout/4, err
 }

@@ -14,13 +14,16 @@ import (
 
 func TestFirstAttemptsHoldNoBudgetForUnavailablePartition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		unavailableID := "a"
+		recovered := make(chan struct{})
 		hub := New(Config{
 			Logger:        slog.New(slog.DiscardHandler),
 			FindPartition: func(table id.Table, key string) id.Partition { return id.MakePartition(table, uint32(key[0])) },
 			Invoke: func(ctx context.Context, _, workflowID, _ string, _ []byte) ([]byte, error) {
-				if workflowID == unavailableID {
-					<-ctx.Done()
+				if workflowID == "a" {
+					select {
+					case <-ctx.Done():
+					case <-recovered:
+					}
 				}
 				return nil, ctx.Err()
 			},
@@ -36,8 +39,9 @@ func TestFirstAttemptsHoldNoBudgetForUnavailablePartition(t *testing.T) {
 		expectTransfer("a", true, false, 0)
 		expectTransfer("b", true, true, 0)
 		expectTransfer("a", false, false, 4*time.Second)
-		unavailableID = ""
-		expectTransfer("a", false, true, 0)
+		time.Sleep(time.Second)
+		close(recovered)
+		synctest.Wait()
 		expectTransfer("a", true, true, 0)
 	})
 }

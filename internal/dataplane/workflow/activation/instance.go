@@ -2,6 +2,7 @@ package activation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -129,30 +130,38 @@ func (w *Instance) unload() {
 	w.table.removeInstance(w)
 }
 
+// acquirePermit exempts a workflow with a Run function, which is in memory anyway.
 func (w *Instance) acquirePermit() {
+	if w.run != nil {
+		return
+	}
 	if !w.permit.IsLinked() {
 		w.permitTime = w.table.jobs.GetTime()
 	}
 	w.pool.AcquirePermit(&w.permit, w.table.schedule)
 }
 
-// yieldPermit follows a step. It reports whether it has moved the workflow's next message to the end of the schedule.
-// Otherwise, inboxes that never become empty could hold all permits.
-func (w *Instance) yieldPermit() (hasYielded bool) {
-	if !w.pool.IsContended() || !w.permit.IsLinked() || w.table.jobs.GetTime()-w.permitTime < TimeSlice {
+// yieldPermit follows a step, which has handled timer unless that is the zero value. It reports whether it has returned the
+// workflow's further messages and timers to the schedule. Otherwise, workflows that always have one could hold all permits.
+func (w *Instance) yieldPermit(timer record.Timer) (hasYielded bool) {
+	if !w.permit.IsLinked() || !w.pool.IsContended() || w.table.jobs.GetTime()-w.permitTime < TimeSlice {
 		return false
 	}
-	next := w.Control
-	hasOtherWork := w.isBusy() || w.calls.getFirst() != nil || len(w.timers.due) > 0 || w.needsRun()
-	if hasOtherWork || next.InboxTail == 0 || next.HasFailures() || w.isBlocked(false) {
-		return false
-	}
-	if next.WakeTime = max(w.Partition.GetAge(), 1); next != w.Control {
-		w.proposeControl(next)
-	}
-	w.scheduleEntry(next.WakeTime, "")
-	w.reservation.Release()
 	w.pool.ReleasePermit(&w.permit)
+	next := w.Control
+	staysInMemory := w.isBusy() || w.calls.getFirst() != nil || w.needsRun()
+	hasTimer := slices.ContainsFunc(w.timers.due, func(due record.Timer) bool { return due != timer })
+	if staysInMemory || next.InboxTail == 0 && !hasTimer || next.HasFailures() || w.isBlocked(false) {
+		return false
+	}
+	if next.InboxTail != 0 {
+		if next.WakeTime = max(w.Partition.GetAge(), 1); next != w.Control {
+			w.proposeControl(next)
+		}
+		w.scheduleEntry(next.WakeTime, "")
+	}
+	w.timers.returnDueTimers(timer)
+	w.reservation.Release()
 	w.Retain()
 	return true
 }

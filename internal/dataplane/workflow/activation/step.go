@@ -44,6 +44,7 @@ func (e *Engine) handleResult(sender *dispatch.Worker, result *keelsonv1.TaskRes
 		e.Stats.RejectedResults++
 		return
 	}
+	timer := finished.timer
 	if finished == workflow.run {
 		finished.finishRun(result.Error)
 	} else {
@@ -52,7 +53,7 @@ func (e *Engine) handleResult(sender *dispatch.Worker, result *keelsonv1.TaskRes
 		finished.finishStep(result)
 		e.freeTasks.ReleaseObject(finished, maxFreeObjects)
 	}
-	if !workflow.yieldPermit() {
+	if !workflow.yieldPermit(timer) {
 		workflow.Advance()
 	}
 }

@@ -58,3 +58,34 @@ func TestBusyOutboxesStarveNoEffect(t *testing.T) {
 	f.advanceTime(time.Millisecond)
 	testutil.RequireValue(t, "the workflow of the next delivery", f.deliveries[0].WorkflowId, fmt.Sprint(len(busy)))
 }
+
+func TestPeriodicTimersAndResidentsStarveNoMessage(t *testing.T) {
+	const busyCount = dispatch.MaxPermits - 200
+	for _, isResident := range []bool{false, true} {
+		f := newFixture(t)
+		f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Types[0].Resident = isResident })
+		for index := range busyCount {
+			f.submitRequest(makeSend(fmt.Sprint(index), "a"))
+		}
+		hasRun := false
+		for round := 0; round < 12 && !hasRun; round++ {
+			if f.advanceTime(activation.TimeSlice); round == 8 {
+				f.submitRequest(makeSend("message", "message"))
+			}
+			batch := &keelsonv1.WorkerBatch{}
+			for _, sent := range f.tasks {
+				if hasRun = hasRun || sent.WorkflowId == "message"; sent.Method != "" {
+					timers := []*keelsonv1.TimerChange{f.makeTimer(string(sent.Input), time.Millisecond)}
+					if sent.StepCount == 0 {
+						timers = append(timers, f.makeTimer("b", 0), f.makeTimer("c", 0))
+					}
+					batch.Results = append(batch.Results, &keelsonv1.TaskResult{Id: sent.Id, Timers: timers})
+				}
+			}
+			f.tasks = nil
+			f.service.HandleWorkerBatch(1, batch)
+			f.finishLoads()
+		}
+		testutil.RequireValue(t, fmt.Sprintf("the message's step with isResident %t", isResident), hasRun, true)
+	}
+}
