@@ -15,6 +15,8 @@ A target was chosen by its present usage, and a copy was cancelled only if its p
 
 The sum also grows while all sources are down. The leader therefore acts only after it has seen failures for 10 s under a working primary.
 A learner's log has a timer in the leader, because only the primary knows what it has sent. That one does start again with a new leader.
+The simulator found the consequence (`-impairments`, seed 55390): with a new leader every 11 s, the primary moved back and forth for ever. A learner that does not exist is
+therefore cancelled once its partition has had a configuration for each other voter, which the record shows. It has nothing to lose.
 
 A silent learner first gets another primary, after 10 s. That costs a pause of milliseconds and loses no bytes. With a move only after the timeout, one cut link would cost
 5 minutes for each 4 partitions. For the same reason a stall marks the node, and not only the partition, unless another copy to it has made progress meanwhile.

@@ -121,6 +121,24 @@ func TestPrimaryThatCannotReachOnlyTargetHandsOver(t *testing.T) {
 	c.runUntilRedundant(20 * time.Second)
 }
 
+func TestLeaderChangesKeepNoLearnerThatCannotBeCreated(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, view.Options{})
+	voters := c.listVoters(0)
+	for _, n := range c.listOthers(voters...) {
+		n.isCutOff = true
+	}
+	c.removeNode(voters[2])
+	c.runFor(time.Second)
+	for _, n := range c.listOthers(voters...) {
+		n.isCutOff = n.getID() == c.getPartition(0).Learner.Node
+	}
+	for range 4 {
+		c.replaceLeader()
+		c.runFor(15 * time.Second)
+	}
+	testutil.RequireValue(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
+}
+
 func TestVoterThatCannotCopyInPlaceIsReplaced(t *testing.T) {
 	for timeout, fillsDisk := range map[time.Duration]bool{10 * time.Second: true, 6 * time.Minute: false} {
 		c := startCluster(t, 4, 4, 1, view.Options{})

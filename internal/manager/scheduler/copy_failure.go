@@ -106,6 +106,9 @@ func (f *targetFailure) delayCopies(now time.Duration) {
 
 // HandleInspection takes a replica's answer to INSPECT.
 func (rp *Repairer) HandleInspection(p *view.Partition, sender state.Member, response *wire.ReplicaResponse) {
+	if p.HasLearner() && sender.Node == p.Learner.Node {
+		rp.work.GetTask(p).Copy.IsAbsent = response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT
+	}
 	if response.Type != wire.ResponseType_RESPONSE_TYPE_STATUS {
 		return
 	}
@@ -153,7 +156,19 @@ func (rp *Repairer) mustAbandonCopy(p *view.Partition) bool {
 
 func (rp *Repairer) isLearnerStalled(p *view.Partition) bool {
 	progress, timeout := &p.Task.Copy, rp.term.Options.ReplaceDelay
-	return progress.LogStall.GetDuration() >= timeout || progress.HasFailedFor(timeout)
+	return progress.LogStall.GetDuration() >= timeout || progress.HasFailedFor(timeout) || rp.hasNoPrimaryCreatedLearner(p)
+}
+
+// hasNoPrimaryCreatedLearner reports whether the learner of p does not exist after as many configurations as p has other voters.
+// Its ID is a configuration number, so that count outlives a leader, unlike the timers.
+func (rp *Repairer) hasNoPrimaryCreatedLearner(p *view.Partition) bool {
+	progress := &p.Task.Copy
+	return progress.IsAbsent && progress.LogStall.GetDuration() >= progress.HandoverStall+rp.getHandoverTimeout() &&
+		uint64(p.Number) >= uint64(p.Learner.Replica)+uint64(max(len(p.Voters)-1, 1))
+}
+
+func (rp *Repairer) getHandoverTimeout() time.Duration {
+	return min(rp.term.Options.ReplaceDelay/3, maxHandoverStall)
 }
 
 // hasOtherTarget reports whether the cancellation of the learner of p would start a copy elsewhere, or end the need for one.
@@ -209,7 +224,7 @@ func (rp *Repairer) recordCancellation(p *view.Partition) {
 func (rp *Repairer) movePrimaryOfStalledLearner(p *view.Partition) {
 	progress := &p.Task.Copy
 	stall := progress.LogStall.GetDuration()
-	if !p.HasLearner() || stall < progress.HandoverStall+min(rp.term.Options.ReplaceDelay/3, maxHandoverStall) ||
+	if !p.HasLearner() || stall < progress.HandoverStall+rp.getHandoverTimeout() || rp.hasNoPrimaryCreatedLearner(p) ||
 		!rp.nodes.IsReachable(p.Learner) || p.Task.MoveTarget != 0 {
 		return
 	}

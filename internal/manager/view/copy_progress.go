@@ -34,7 +34,9 @@ func (s *stallTimer) GetDuration() time.Duration { return s.sampleTime - s.start
 // CopyProgress is the latest state of the copy of a learner, or of a voter that is rebuilt in place.
 type CopyProgress struct {
 	// IsLost means that the learner has acknowledged entries and no longer exists. Its primary never creates it again.
-	IsLost    bool
+	IsLost bool
+	// IsAbsent is true if the learner's node had no such replica at the latest inspection.
+	IsAbsent  bool
 	StartTime time.Duration
 	// ReservedBytes is the estimated size with which the copy has started. It is 0 once IsMeasured is true.
 	ReservedBytes float64
