@@ -163,7 +163,7 @@ func (rp *Repairer) isLearnerStalled(p *view.Partition) bool {
 // Its ID is a configuration number, so that count outlives a leader, unlike the timers.
 func (rp *Repairer) hasNoPrimaryCreatedLearner(p *view.Partition) bool {
 	progress := &p.Task.Copy
-	return progress.IsAbsent && progress.LogStall.GetDuration() >= progress.HandoverStall+rp.getHandoverTimeout() &&
+	return progress.IsAbsent && !progress.AwaitsCreation && progress.LogStall.GetDuration() >= progress.HandoverStall+rp.getHandoverTimeout() &&
 		uint64(p.Number) >= uint64(p.Learner.Replica)+uint64(max(len(p.Voters)-1, 1))
 }
 

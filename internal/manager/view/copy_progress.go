@@ -35,9 +35,10 @@ func (s *stallTimer) GetDuration() time.Duration { return s.sampleTime - s.start
 type CopyProgress struct {
 	// IsLost means that the learner has acknowledged entries and no longer exists. Its primary never creates it again.
 	IsLost bool
-	// IsAbsent is true if the learner's node had no such replica at the latest inspection.
-	IsAbsent  bool
-	StartTime time.Duration
+	// IsAbsent is true if the learner's node had no such replica at the latest inspection. AwaitsCreation is true if it has also told
+	// the primary so, whose messages therefore arrive.
+	IsAbsent, AwaitsCreation bool
+	StartTime                time.Duration
 	// ReservedBytes is the estimated size with which the copy has started. It is 0 once IsMeasured is true.
 	ReservedBytes float64
 	// IsMeasured is true once the learner has reported the size. IsTooLarge is true if that did not fit on its node.
@@ -94,7 +95,7 @@ func (c *CopyProgress) UpdateLogStall(now time.Duration, status *wire.ReplicaRes
 		}
 		isStalled := f.MatchIndex <= c.matchIndex && (f.Unresponsive || f.MatchIndex < status.LastIndex) && (!f.Missing || !hasCopyingVoter)
 		c.LogStall.addSample(now, isStalled)
-		c.matchIndex = max(c.matchIndex, f.MatchIndex)
+		c.matchIndex, c.AwaitsCreation = max(c.matchIndex, f.MatchIndex), f.Missing
 		if c.LogStall.GetDuration() == 0 {
 			c.TriedPrimaries, c.HandoverStall = nil, 0
 		}
