@@ -38,3 +38,21 @@ A copy stays reserved until its node's next heartbeat, or a third copy could sta
 
 - A repair that would end above 90% now waits, with a reason. Before, the last one began below 90% and could fill the disk.
 - A voter that copies in place for over 5 s is inspected every 5 s.
+- The choice of a target takes about 20% longer. The table has the medians, in ms, of three alternating runs on one core. The first three rows have 600 nodes and 40,000 partitions
+  (`BenchmarkRepairOfRack`), and the others 1,000 and 25,000 (`BenchmarkScale`). The second column also has the changes of other parts since dc7f7ba5.
+
+| Operation | Before | After |
+|---|--:|--:|
+| The spread of all partitions | 3.3 | 3.3 |
+| Targets for the 5,000 replicas of a rack | 102 | 121 |
+| The same in three zones | 70 | 83 |
+| A failover of 1,000 primaries | 25 | 24 |
+| A new leader | 33 | 34 |
+
+On real processes with `--copy-rate 256KiB` and `--replace-delay 3s`, a repair took 115 s through the restarts of all three members, and no copy was cancelled for a stall.
+
+## Limits
+
+- A learner whose node is down keeps its copy for `--replace-delay`, like a voter, because a reboot is shorter than a copy. The status names it.
+- Leaders that each last less than `--replace-delay` never cancel a learner that exists but acknowledges nothing, unless its chunks fail too.
+- A new leader forgets the nodes on which copies have failed.
