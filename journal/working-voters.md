@@ -37,6 +37,30 @@ quorums, and probes only a link that has been idle for 5 s. A heartbeat has no n
   fail `/readyz` at once.
 - **A full disk fails no `/readyz`,** because all disks tend to fill together and still serve reads. For the same reason a partition that already refuses writes
   blocks an upgrade only for its reads.
+- **A name server that does not answer accuses no node.** It would fail every dial at once, while the open connections work.
+
+## Measurements
+
+`dc7f7ba5` is the build before, on a 32-core AMD EPYC. The later build also has other changes of the same day. Several scenarios ran side by side, on disjoint cores.
+
+| Scenario | Before | After |
+|---|---|---|
+| 120 nodes: primaries after a silent rack | 0.65 and 0.70 s | 0.62 and 0.55 s |
+| 120 nodes: CPU of an idle node | 0.39 and 0.41% of a core | 0.41 to 0.46%, in 4 runs |
+| 15 nodes: primaries after the loss of a zone | 0.6, 0.8 and 0.9 s | 0.5, 0.5 and 0.6 s |
+| 8 nodes, one with 5% packet loss: p99 | 2.0 and 1.9 ms | 2.0 and 1.9 ms |
+
+For overload, 120 nodes with `--replace-delay 10s` got half of their closed-loop peak for 20 s, and then three times the peak for 45 s, with their cores 99% busy.
+
+| Run | Link verdicts | Copies | Nodes declared dead (before) |
+|---|--:|--:|--:|
+| 10 cores for the nodes | 0 | 0 | 2 (18) |
+| 3 cores for the nodes | 0 | 0 | 1 |
+| 10 cores, and the load filled the tmpfs of all nodes | 0 | 235 (116 before) | 32 (37) |
+
+The goodput under overload was 98,000 calls a second against 136,000 in the first run, where the two builds did not have the same neighbours. It was 69,000 against 70,000 in the last, where they ran at once.
+
+In one of 4 full runs on 120 nodes, the repair after `node remove` had not ended after 40 s, instead of about 1 s. The cause is unknown: its logs were not kept, and 37 further removals each took under 2 s.
 
 ## What failed
 

@@ -25,7 +25,7 @@ func (a *Agent) CheckReady() error {
 	case !a.IsActive():
 		return errors.New(cmp.Or(a.readiness.reason, "the manager has not admitted the node"))
 	case a.readiness.cutOffReason != "" && a.HasLeader():
-		return errors.New(a.readiness.cutOffReason)
+		return errors.New("the node is cut off: " + a.readiness.cutOffReason)
 	case !a.readiness.isRestored:
 		return errors.New(cmp.Or(a.readiness.reason, "the manager has not confirmed the node's replicas yet"))
 	default:

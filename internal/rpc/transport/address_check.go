@@ -43,18 +43,25 @@ func VerifyAddress(ctx context.Context, listener net.Listener, address string, l
 }
 
 // StartDialCheck opens and closes a TCP connection to address, and then calls done unless the Mesh is closed. The remote's
-// kernel completes the connection, so a busy process passes. A lack of local resources is no failure.
+// kernel completes the connection, so a busy process passes.
 func (m *Mesh) StartDialCheck(address string, done func(hasFailed bool)) {
 	m.startDialler(func() {
 		connection, err := connectTCP(m.lifetime, address, nil)
 		if err == nil {
 			_ = connection.Close()
 		}
-		isLocal := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
 		if m.lifetime.Err() == nil {
-			done(err != nil && !isLocal)
+			done(err != nil && isAddressFault(err))
 		}
 	})
+}
+
+// isAddressFault is false for a lack of local resources, and for an outage of the name servers, which would accuse every node.
+func isAddressFault(err error) bool {
+	if lookupError, isLookup := errors.AsType[*net.DNSError](err); isLookup {
+		return lookupError.IsNotFound
+	}
+	return !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && !errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
 // CloseNewConnections closes each connection of listener until stopClosing is called. In the backlog of a server that is
