@@ -144,6 +144,22 @@ func TestVoterThatStaysFullIsReplaced(t *testing.T) {
 	c.runUntil(time.Minute, "full redundancy", func() bool { return c.getStatus().PartitionsUnderReplicated == 0 })
 }
 
+// The only usable target holds an obsolete replica, which is kept while another node may still take the copy.
+func TestRepairDoesNotWaitForNodeThatStaysCutOff(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, view.Options{})
+	c.requireWrite(0)
+	former := c.listVoters(0)[2]
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_DELETE)
+	c.drainNode(former, false)
+	c.runUntil(time.Minute, "the drain ends", func() bool { return !slices.Contains(c.listVoters(0), former) })
+	cutOff := c.listOthers(append(c.listVoters(0), former)...)[0]
+	c.cutLinks(cutOff, time.Hour, c.listOthers(cutOff)...)
+	c.killNodes(c.listVoters(0)[2])
+	c.invokeMethod("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: former.heartbeat.Name}, &keelsonv1.UndrainNodeResponse{})
+	c.dropsCommand = nil
+	c.runUntil(10*time.Minute, "full redundancy", func() bool { return c.getStatus().PartitionsUnderReplicated == 0 })
+}
+
 func TestNewLeaderStatesNoHealthBeforeLinkReports(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
