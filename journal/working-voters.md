@@ -50,6 +50,8 @@ quorums, and probes only a link that has been idle for 5 s. A heartbeat has no n
 | 15 nodes: primaries after the loss of a zone | 0.6, 0.8 and 0.9 s | 0.5, 0.5 and 0.6 s |
 | 8 nodes, one with 5% packet loss: p99 | 2.0 and 1.9 ms | 2.0 and 1.9 ms |
 
+The leader refreshes all nodes every 100 ms. For 600 fake nodes that takes 0.13 ms without a fault, 1.3 ms if each reports 8 silent peers, and 11 ms with 64.
+
 For overload, 120 nodes with `--replace-delay 10s` got half of their closed-loop peak for 20 s, and then three times the peak for 45 s, with their cores 99% busy.
 
 | Run | Link verdicts | Copies | Nodes declared dead (before) |

@@ -7,7 +7,7 @@
 **Cause.** A timer that fired more than 50 ms late restarted the timeout, because the process may have unread messages. Four timeouts did so without a limit:
 a node's probe, a rack's probe, a watcher's deadline and a follower's wait for its leader.
 
-**Fix.** All four use `PauseLimiter`, which allows restarts until there have been 4 and they span 3 s. Both scripts now have their failover after 4 s.
+**Fix.** All four use `PauseLimiter`, which allows restarts until there have been 4 and they span 3 s. The failovers then took 4 to 7 s.
 
 **Rejected.** Extending the timeout by the pause alone: after a pause that covers the deadline, the process would decide before it has read anything. A limit in
 time alone fails likewise for one long pause, and a count alone is used up within 200 ms on an overloaded leader.
