@@ -5,8 +5,8 @@
 | Gap | Result |
 |---|---|
 | Another program keeps a voter's disk full | [Closed](bugs/blocked-wal-stops-reads-and-failovers.md), up to [the ballast](#a-disk-that-stores-nothing) |
-| One voter copies, and the other is full | [Closed](#a-copying-and-a-full-voter) |
-| A slow lagging voter before the finalization | [Closed](#a-slow-voter-at-cluster-version-4) |
+| One voter copies, and the other is full | [Closed](#a-copying-and-a-full-voter) if the full voter was up, and [open](#what-an-independent-test-found) if it returns full |
+| A slow lagging voter before the finalization | [Closed](#a-slow-voter-at-cluster-version-4) for a large lag of one partition, and [open](#what-an-independent-test-found) for small lags of many |
 | A copied directory, or a lost `synced-bounds` | [A timeout would lose writes](#a-log-whose-end-is-unknown) |
 | Both manifests are lost, and the other voter is behind the log | Open. [No recovery from the stored files is safe](#lost-manifests); a further copy was not built |
 | Both manifests or identity files are unusable, and one is only unreadable | [A start would lose writes](#unreadable-manifests) |
@@ -82,3 +82,13 @@ Keeping the log for C without a limit would remove it, but fills the disks of A 
 One manifest is damaged, and the other returns an error of the medium. The same holds for the identity files. In one history that error lasts, and in another it ends after any chosen timeout.
 A node that starts without the file rebuilds its replicas, or takes a new store. In the second history, with one replica or with the same error on every node, it has then given up the only copy of acknowledged
 writes, as [happened](bugs/read-errors-condemn-intact-files.md). The node is down meanwhile, so the other voters serve and the manager replaces it like any dead one.
+
+## What an independent test found
+
+None of these loses a write. All are open, and none has a test in the project.
+
+| Case | Measured | State |
+|---|---|---|
+| A voter with syncs of 700 ms has missed 450 MB in 1,000 partitions, and another has just died | 59 s until the last get; 106 s at cluster version 4; 15 s with 1 MB missed | Each partition sent its first window while the dead voter did not count as silent yet, and the seals waited behind that. Beside a slow voter, only a recent answer now counts (`TestSlowVoterBesideDeadOneGetsNoMissedEntries`): 30.4 s in one run. Dropping missed entries on a congested slow disk too gave 31.2 s, and was not kept. Version 4 is unchanged |
+| The primary and a copying voter take puts while the third is down. That one returns full, and the primary crashes | no primary until the copy ends, 124 s | Refusing those puts would stop writes whenever one voter is down and another copies |
+| A node restarts while its WAL is in a ballast segment, and another program takes each freed block | two or three restarts leave it no vote | Recovery truncates that segment. It should overwrite the tail with zeroes on a full disk |

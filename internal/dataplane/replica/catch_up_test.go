@@ -133,6 +133,17 @@ func testFailoverWithSlowLaggingVoter(t *testing.T, c *testCluster) {
 	slow.requireResets(1)
 }
 
+// The whole lag fits into one window, which each of a node's partitions would send before its dead voter counts as silent.
+func TestSlowVoterBesideDeadOneGetsNoMissedEntries(t *testing.T) {
+	c := newClusterWithLaggingVoter(t, 2)
+	slow := c.nodes[2]
+	slow.syncDuration = time.Second
+	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+	c.advanceTime(5 * time.Second)
+	c.requireSameData(1, 2)
+	slow.requireResets(1)
+}
+
 func TestFastLaggingVoterDoesNotCopyAtVersion4(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 100)
 	c.version = id.ClusterVersion4

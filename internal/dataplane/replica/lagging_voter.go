@@ -66,11 +66,14 @@ func (f *follower) exceedsSpace(last id.Index, minBytes uint64) bool {
 	return f.spareBytes != 0 && missedBytes > f.spareBytes && missedBytes-f.spareBytes+f.excessBytes > p.host.getExcessLimit()
 }
 
-// isDispensable reports whether a quorum without f is responsive and can take the entries that it has missed.
+// isDispensable reports whether a quorum without f is responsive and can take the entries that it has missed. Beside a slow f,
+// only a recent answer shows that: the first window of each partition could fill its WAL's backlog, and every seal would wait for that.
 func (f *follower) isDispensable() bool {
 	p := f.primary
+	needsAnswer := f.syncDuration != 0 && !f.isDiskFull && p.host.canSkipEntries()
 	return p.members.hasQuorum(func(other *follower) bool {
-		return other != f && !p.host.hasExceededStallTimeout(other.waitStart) &&
+		hasAnswered := other.acceptTime != 0 && p.host.now-other.acceptTime <= stallTimeout
+		return other != f && !p.host.hasExceededStallTimeout(other.waitStart) && (hasAnswered || !needsAnswer) &&
 			!other.exceedsSpace(p.replica.stable, 0) && !other.exceedsLagLimit(0)
 	})
 }
