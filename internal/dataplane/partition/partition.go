@@ -55,11 +55,9 @@ type Store interface {
 	LoadProgress(partition id.Partition) *wire.Progress
 	// WaitForCapacity blocks while too many writes wait for the disk. It is for recovery only.
 	WaitForCapacity()
-	// EstimateSize returns the approximate size of the part of a partition in keyRange. It reads no file, and may run without
-	// the shard's lock.
+	// EstimateSize returns the approximate size of the part of a partition in keyRange. It blocks, and may run without the
+	// shard's lock.
 	EstimateSize(partition id.Partition, keyRange keys.Range) uint64
-	// BoundUnflushedBytes returns an upper bound of the writes that EstimateSize may not count yet.
-	BoundUnflushedBytes(partition id.Partition) uint64
 }
 
 // Completion receives the result of an operation on a Primary, exactly once and never during the call that

@@ -496,34 +496,6 @@ func TestBurstDoesNotExhaustDiskThatFilledWhileIdle(t *testing.T) {
 	c.requireOutcome(outcome, outcomeSucceeded)
 }
 
-func TestDeleteReachesOnlyFullVoter(t *testing.T) {
-	c := newTestCluster(t)
-	full := c.nodes[2]
-	c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", 1000)), outcomeSucceeded)
-	full.diskState = partition.DiskFull
-	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
-	c.requireOutcome(c.putValue(0, "c", "1"), outcomeSucceeded)
-	c.advanceTime(time.Minute)
-	testutil.RequireValue(t, "the count of resets before the deletion", full.resetCount, 0)
-	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
-	c.advanceTime(time.Minute)
-	c.requireSameData(0, 2)
-	testutil.RequireValue(t, "the count of resets", full.resetCount, 1)
-}
-
-func TestFullVoterKeepsRowsThatDamagedPrimaryMayNeed(t *testing.T) {
-	c := newTestCluster(t)
-	c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", 1000)), outcomeSucceeded)
-	c.nodes[2].diskState = partition.DiskFull
-	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
-	for _, node := range c.nodes[:2] {
-		node.getReplica().data.Damage.AddRanges(keys.MakeKeyRange(makeKey("c")))
-	}
-	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
-	c.advanceTime(time.Minute)
-	testutil.RequireValue(t, "the count of resets", c.nodes[2].resetCount, 0)
-}
-
 func TestFullLaggingVoterRefusesPromotion(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 2*reserveRecordCount)
 	full := c.nodes[2]

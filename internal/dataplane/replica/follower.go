@@ -202,9 +202,6 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 	f.isDiskFull, f.acceptsDeletes, f.spareBytes = message.DiskFull, message.AcceptsDeletes, message.SpareBytes
 	f.isInDoubt = message.DoubtToken != 0
 	p.advanceCommit()
-	if message.RequestsCopy && f.mayReplaceRows() {
-		f.sendReset(r.stable, false)
-	}
 	if f.next <= r.log.GetLastIndex() {
 		r.markDirty()
 	}

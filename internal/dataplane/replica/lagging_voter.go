@@ -84,13 +84,6 @@ func (f *follower) keepsLag() bool {
 	return f.isDiskFull && (hasQuorumWithSpace(p, false) || f.exceedsSpace(p.replica.stable, 0) && f.isDispensable())
 }
 
-// mayReplaceRows reports whether the full voter f gets no entries, and has no rows that the others may need.
-func (f *follower) mayReplaceRows() bool {
-	p := f.primary
-	return f.isReplicating() && f.next <= p.replica.stable && hasQuorumWithSpace(p, false) && !p.replica.data.Damage.IsReported() &&
-		!slices.ContainsFunc(p.members.followers, func(other *follower) bool { return other.isDamaged && other != f })
-}
-
 // exceedsLagLimit reports whether f is a voter that would take too long for the entries through the stable index. They
 // have at least minBytes. A shard's replicas divide the limit, like getExcessLimit.
 func (f *follower) exceedsLagLimit(minBytes uint64) bool {

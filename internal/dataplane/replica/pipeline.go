@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -137,9 +136,6 @@ func (f *follower) sendIndexes(isProbe bool) {
 	f.next = max(f.next, p.replica.log.GetBaseIndex()+1)
 	message := f.makeAppend()
 	message.Probe = isProbe
-	if f.isDiskFull {
-		message.StoredBytes = transfer.BoundStoredBytes(&p.replica.data)
-	}
 	p.host.environment.Send(f.Node, f.selectTrafficClass(0), message)
 	if isProbe {
 		f.probeInterval = min(max(2*f.probeInterval, maintenanceInterval), maxProbeInterval)

@@ -72,7 +72,6 @@ func (s *secondary) handleAppend(message *wire.PeerMessage) {
 	r.stable = max(r.stable, min(id.Index(message.StableIndex), r.commit))
 	r.retain = id.Index(message.RetainIndex)
 	s.isProbed = s.isProbed || message.Probe
-	r.data.Shrinker.PrimaryBytes = message.StoredBytes
 	if s.isProbed || min(s.matched, r.durableIndex) > s.acknowledged {
 		r.markDirty()
 	}
@@ -113,7 +112,7 @@ func (s *secondary) sendAcknowledgement() {
 	message.HintIndex = uint64(r.backfill.getRetainedIndex())
 	diskState := h.environment.GetDiskState()
 	message.DiskFull, message.AcceptsDeletes = diskState >= partition.DiskFull, diskState == partition.DiskFull
-	message.SpareBytes, message.RequestsCopy = h.getSpareBytes(), r.data.Shrinker.NeedsCopy(&r.data)
+	message.SpareBytes = h.getSpareBytes()
 	s.reportedSpareBytes = message.SpareBytes
 	if r.restart.doubt != nil {
 		message.DoubtToken = h.doubtToken

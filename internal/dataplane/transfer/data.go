@@ -72,7 +72,6 @@ type Data struct {
 	checkpointedIndex id.Index
 	// estimatedBytes is the size of the data when it was last estimated.
 	estimatedBytes uint64
-	Shrinker       Shrinker
 }
 
 // Initialize binds d, which must not move afterwards, to a replica and its log.

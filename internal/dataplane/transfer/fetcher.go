@@ -169,13 +169,13 @@ func (f *rangeFetcher) acquireMemory() bool {
 func (f *rangeFetcher) handleTick() {
 	d := f.data
 	h := d.host
-	isCopy, isShrinking := len(d.progress.CopyCursor) > 0, d.Shrinker.isShrinking(d)
+	isCopy := len(d.progress.CopyCursor) > 0
 	switch {
 	case !isCopy && d.copy != nil:
 		d.stopFetcher() // The end of the copy starts the repair.
 	case d.awaitsClone():
 		d.requestClone()
-	case d.replica.GetStatus().IsQuarantined || h.environment.GetDiskState() >= partition.DiskFull && !isShrinking:
+	case d.replica.GetStatus().IsQuarantined || h.environment.GetDiskState() >= partition.DiskFull:
 		f.endAttempt(maxPassDelay / 4)
 	case h.now < f.deadline:
 		d.replica.ScheduleTick(f.deadline)
@@ -183,7 +183,7 @@ func (f *rangeFetcher) handleTick() {
 		f.skipSilentSource()
 	case f.attempt != nil:
 		f.sendRequest()
-	case h.config.Store.HasChunkBacklog() || isCopy && (!d.replica.GetStatus().IsLogDurable || !h.CanStoreChunk() && !isShrinking):
+	case h.config.Store.HasChunkBacklog() || isCopy && (!d.replica.GetStatus().IsLogDurable || !h.CanStoreChunk()):
 		f.delayRequest(ChunkRetryDelay)
 	case !isCopy:
 		f.continuePass()

@@ -206,13 +206,3 @@ func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
 func (s *Shard) EstimateSize(partitionID id.Partition, keyRange keys.Range) uint64 {
 	return s.db.engine.EstimateSize(partitionID, keyRange)
 }
-
-// BoundUnflushedBytes implements partition.Store.
-func (s *Shard) BoundUnflushedBytes(partitionID id.Partition) uint64 {
-	p := s.getPartition(partitionID)
-	sizeBytes := int64(len(p.jobs)) * maxMemtableBytes
-	if p.active != nil {
-		sizeBytes += p.active.dataBytes
-	}
-	return uint64(sizeBytes)
-}

@@ -127,9 +127,6 @@ func (s *Store) EstimateSize(partitionID id.Partition, keyRange keys.Range) (byt
 	return byteCount
 }
 
-// BoundUnflushedBytes implements partition.Store.
-func (s *Store) BoundUnflushedBytes(id.Partition) uint64 { return 0 }
-
 // WaitForCapacity implements partition.Store.
 func (s *Store) WaitForCapacity() {}
 

@@ -53,17 +53,3 @@ func TestNoNodeExitsOnFullDiskThatCopiesOnWrite(t *testing.T) {
 	cluster.Kill(voters[0])
 	data.requireItems(t, store)
 }
-
-func TestDeletesFreeOnlyFullVoter(t *testing.T) {
-	cluster := startCluster(t, harness.Options{Shape: singlePartition, DiskFaults: true})
-	store, voters := cluster.NewClient(), cluster.ListVoters(0)
-	deleted, kept := dataset{"deleted", 24 << 20}, dataset{"kept", 2 << 20}
-	deleted.writeItems(t, store)
-	waitForReserve(cluster, voters[2], 20<<20)
-	fillDisk(cluster, voters[2])
-	kept.writeItems(t, store)
-	deleted.deleteItems(t, store)
-	waitForSpace(cluster, map[string]int64{"*.run": 6 << 20})
-	cluster.Kill(voters[0])
-	kept.requireItems(t, store)
-}

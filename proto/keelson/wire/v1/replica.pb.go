@@ -1602,10 +1602,6 @@ type PeerMessage struct {
 	AcceptsDeletes bool `protobuf:"varint,28,opt,name=accepts_deletes,json=acceptsDeletes,proto3" json:"accepts_deletes,omitempty"`
 	// With disk_full: the size of the entries that the sender can still store, at least 1. Releases before 0.4.0 send 0.
 	SpareBytes uint64 `protobuf:"varint,29,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
-	// APPEND without entries to a full voter: the size of the sender's rows, at least 1. Releases before 0.6.0 send 0.
-	StoredBytes uint64 `protobuf:"varint,60,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// With disk_full: a copy of the primary's rows would free much of the space that the sender's take.
-	RequestsCopy bool `protobuf:"varint,61,opt,name=requests_copy,json=requestsCopy,proto3" json:"requests_copy,omitempty"`
 	// The version in the sender's directory. A receiver that has not stored it yet drops the message.
 	ClusterVersion uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// APPEND, RESET: set until the receiver has acknowledged the term's ConfigChange entry.
@@ -1839,20 +1835,6 @@ func (x *PeerMessage) GetSpareBytes() uint64 {
 		return x.SpareBytes
 	}
 	return 0
-}
-
-func (x *PeerMessage) GetStoredBytes() uint64 {
-	if x != nil {
-		return x.StoredBytes
-	}
-	return 0
-}
-
-func (x *PeerMessage) GetRequestsCopy() bool {
-	if x != nil {
-		return x.RequestsCopy
-	}
-	return false
 }
 
 func (x *PeerMessage) GetClusterVersion() uint32 {
@@ -2143,7 +2125,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"is_retired\x18( \x01(\bR\tisRetired\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xa5\t\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xdd\b\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -2177,9 +2159,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\tdisk_full\x18\x17 \x01(\bR\bdiskFull\x12'\n" +
 	"\x0faccepts_deletes\x18\x1c \x01(\bR\x0eacceptsDeletes\x12\x1f\n" +
 	"\vspare_bytes\x18\x1d \x01(\x04R\n" +
-	"spareBytes\x12!\n" +
-	"\fstored_bytes\x18< \x01(\x04R\vstoredBytes\x12#\n" +
-	"\rrequests_copy\x18= \x01(\bR\frequestsCopy\x12'\n" +
+	"spareBytes\x12'\n" +
 	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x122\n" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
