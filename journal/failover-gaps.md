@@ -62,6 +62,8 @@ Voter B has a copied directory, or has lost every copy of `synced-bounds`. A is 
 B, C and the manager have the same bytes and get the same messages in both. A promotion that is right in the first loses the write in the second, after any timeout. Only A can tell them apart,
 unless [a third party](witness.md) has seen each acknowledgement. The brief forbids the loss, and lets an old disk wait.
 
+The second history needs C to be a secondary. An intact last primary has every acknowledged write, and an independent test reports that the failover waits in that case too. This argument does not justify that wait.
+
 One destroyed sector no longer causes this wait, because the bounds have two pages from cluster version 6 on.
 
 ## Lost manifests
