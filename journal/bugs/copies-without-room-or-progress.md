@@ -17,6 +17,8 @@ An independent test of placement found these cases. [The design](../copy-progres
 - A partition in the repair queue was left out of evictions and of the balancing of primaries, for ever if no node could take its copy (`TestPrimariesAreBalancedBesideVoterWithoutReplacement`).
 - A node measured its free space after a number of WAL bytes, or else once a second. Copies bypass the WAL, and could use the reserve up in between. Their bytes now
   count too (`TestCopyCannotUseReserveUpBetweenChecks`).
+- A disk that was full for lack of inodes or quota kept its replicas. An eighth now leaves in each round. The manager does not know that limit, so balancing tries the node again
+  after an hour (`TestReplicasLeaveFullDiskWithFreeBlocks`).
 - A quarantined store was deleted before full redundancy also if other files had filled the disk, which gained no repair. The deletion must now make room for the
   copy (`TestStoreIsDeletedOnlyIfThatMakesRoom`). It stays automatic in that case: all remaining voters are intact and verified, and the partition would otherwise stay at two.
 

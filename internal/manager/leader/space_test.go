@@ -1,13 +1,11 @@
 package leader
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -183,12 +181,14 @@ func TestEvictionKeepsSpread(t *testing.T) {
 // A lack of inodes, or a quota that statfs does not report, makes a disk full although it has free blocks.
 func TestReplicasLeaveFullDiskWithFreeBlocks(t *testing.T) {
 	c := startCluster(t, 4, 4, 40, view.Options{})
-	c.nodes[0].heartbeat.DiskFull = true
-	initialCount := c.countReplicas(0)
-	c.runWithDisks(2*time.Minute, slices.Repeat([]fakeDisk{{1000, 0}}, 4), getOneByte)
-	var violation error
-	if count := c.countReplicas(0); count >= initialCount {
-		violation = fmt.Errorf("the full node has %d replicas, expected fewer than %d", count, initialCount)
+	disks := slices.Repeat([]fakeDisk{{1000, 0}}, 4)
+	// The quota holds 20 of the node's 30 replicas.
+	for end := c.now + 2*time.Minute; c.now < end; c.runWithDisks(time.Second, disks, getOneByte) {
+		c.nodes[0].heartbeat.DiskFull = c.countReplicas(0) > 20
 	}
-	knownbug.ExpectFailure(t, violation)
+	c.requireReplicaCount(0, 17, 20)
+	c.runWithDisks(time.Minute, disks, getOneByte)
+	c.requireQuietWithDisks(disks, getOneByte)
+	c.runWithDisks(time.Hour, disks, getOneByte)
+	c.requireReplicaCount(0, 29, 31)
 }

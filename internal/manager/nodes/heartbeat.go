@@ -73,7 +73,7 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	n.RecordBusyShare(n.Signals.BusyShare)
 	n.IsFull = heartbeat.DiskFull
 	n.UsedBytes, n.DiskTotalBytes, n.DiskFreeBytes = heartbeat.UsedBytes, heartbeat.DiskTotalBytes, heartbeat.DiskFreeBytes
-	n.RecordSpace(n.DiskTotalBytes, n.DiskFreeBytes, n.UsedBytes)
+	n.RecordSpace(n.DiskTotalBytes, n.DiskFreeBytes, n.UsedBytes, n.IsFull)
 	n.Warnings, n.WarningKinds, n.Traffic = heartbeat.Warnings, heartbeat.WarningKinds, heartbeat.Traffic
 	n.Quarantine.Files = heartbeat.Quarantined
 	n.Quarantine.HasSuffixes = heartbeat.HasSuffixes

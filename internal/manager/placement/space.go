@@ -20,6 +20,9 @@ const (
 	capacityTolerance = 0.05
 	// evictionDelay precedes each round of evictions. It lets a node delete the replicas of the last round, and merges end.
 	evictionDelay = 10 * time.Second
+	// A disk that is full below highWatermark lacks inodes or quota. Each round moves 1/blindEvictionDivisor of its replicas,
+	// and balancing returns none for blindRefillDelay.
+	blindEvictionDivisor, blindRefillDelay = 8, time.Hour
 	// maxFreeShare is the part of the free space that copies may take on a disk that other programs have filled.
 	maxFreeShare = 0.25
 	// maxEvictionMissCount bounds the partitions of one node for which one call searches a target in vain.
@@ -30,6 +33,7 @@ const (
 type space struct {
 	capacityBytes, dataBytes float64
 	usage                    float64
+	isFull                   bool
 	// usageLimit is lowWatermark, or more in a nearly full cluster.
 	usageLimit float64
 	// replicaWeight is the capacity relative to the mean. 0 means 1.
@@ -39,11 +43,12 @@ type space struct {
 	evictionCount int
 	evictionTime  time.Duration
 	hasEvicted    bool
+	refillTime    time.Duration
 }
 
 // RecordSpace takes the size and the free space of the node's file system, and the part of it that is the node's data.
 // A totalBytes of 0 means unknown.
-func (n *Node) RecordSpace(totalBytes, freeBytes, dataBytes uint64) {
+func (n *Node) RecordSpace(totalBytes, freeBytes, dataBytes uint64, isFull bool) {
 	if totalBytes == 0 {
 		n.space = space{}
 		return
@@ -52,9 +57,8 @@ func (n *Node) RecordSpace(totalBytes, freeBytes, dataBytes uint64) {
 	if math.Abs(total-n.capacityBytes) > capacityTolerance*total {
 		n.capacityBytes = total
 	}
-	n.usage, n.dataBytes = 1-float64(freeBytes)/total, float64(dataBytes)
-	n.hasEvicted = n.hasEvicted && n.usage >= refillWatermark
-	if n.usage <= lowWatermark {
+	n.usage, n.dataBytes, n.isFull = 1-float64(freeBytes)/total, float64(dataBytes), isFull
+	if n.usage <= lowWatermark && !isFull {
 		n.evictionCount = 0
 	}
 	if !n.isAboveHighWatermark() {
@@ -80,7 +84,8 @@ func CompareDisks(nodes []*Node) {
 	}
 }
 
-func (n *Node) isAboveHighWatermark() bool { return n.usage > highWatermark }
+// isAboveHighWatermark includes a disk that is full although it has free blocks.
+func (n *Node) isAboveHighWatermark() bool { return n.usage > highWatermark || n.isFull }
 
 func (n *Node) isShortOfSpace() bool { return n.usageLimit > 0 && n.usage > n.usageLimit }
 
@@ -165,6 +170,9 @@ func EvictReplicas(now time.Duration, nodes []*Node, mover Mover, copyLimit, mov
 			moveCount++
 			source.evictionCount--
 			source.hasEvicted, source.evictionTime = true, now+evictionDelay
+			if source.isFull && source.usage <= highWatermark {
+				source.refillTime = now + blindRefillDelay
+			}
 			candidates = listTargets()
 		}
 	}
@@ -173,6 +181,7 @@ func EvictReplicas(now time.Duration, nodes []*Node, mover Mover, copyLimit, mov
 
 // planEvictions starts a round once n has been above highWatermark, without an outgoing copy, for evictionDelay.
 func (n *Node) planEvictions(now time.Duration) {
+	n.hasEvicted = n.hasEvicted && (n.usage >= refillWatermark || now < n.refillTime)
 	switch {
 	case !n.isAboveHighWatermark():
 	case n.evictionTime == 0 || n.OutgoingCount > 0:
@@ -180,5 +189,8 @@ func (n *Node) planEvictions(now time.Duration) {
 	case now >= n.evictionTime:
 		excessBytes := (n.usage - lowWatermark) * n.capacityBytes
 		n.evictionCount = int(min(math.Ceil(excessBytes/max(n.EstimateReplicaBytes(), 1)), float64(n.replicaCount)))
+		if n.usage <= highWatermark {
+			n.evictionCount = (n.replicaCount + blindEvictionDivisor - 1) / blindEvictionDivisor
+		}
 	}
 }

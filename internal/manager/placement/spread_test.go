@@ -130,7 +130,7 @@ func BenchmarkIdlePass(b *testing.B) {
 	runPass := func() int {
 		for _, n := range l.nodes {
 			n.CopyCount = 0
-			n.RecordSpace(4<<40, 2<<40, 2<<40)
+			n.RecordSpace(4<<40, 2<<40, 2<<40, false)
 		}
 		CompareDisks(l.nodes)
 		return EvictReplicas(0, l.nodes, l, 2, 1000) + AdoptStrays(l.nodes, l, 2, 1000) +
@@ -153,7 +153,7 @@ func BenchmarkRepairOfRack(b *testing.B) {
 		l.placeTable(40_000, 3)
 		for _, n := range l.nodes {
 			n.Eligible = !SharesRack(n, l.nodes[0])
-			n.RecordSpace(4<<40, 2<<40, 2<<40)
+			n.RecordSpace(4<<40, 2<<40, 2<<40, false)
 		}
 		b.Run(fmt.Sprint("spread/zones=", zoneCount), func(b *testing.B) {
 			for b.Loop() {
