@@ -103,11 +103,18 @@ func (m *memberSet) describeFollowers() []*wire.FollowerStatus {
 		h := f.primary.host
 		statuses[index] = &wire.FollowerStatus{
 			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.Replica)},
-			Learner: f.isLearner(), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: f.isCaughtUp(),
+			Learner: f.isLearner(), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: f.isCaughtUp() && f.lacksFewBytes(),
 			Damaged: f.isDamaged, Unresponsive: h.hasExceededStallTimeout(f.waitStart), Missing: f.isMissing(),
 			CopyPaused: f.isVoterWithPausedCopy() && f.isLogCaughtUp(), Idle: h.now-f.acceptTime > followerIdleTimeout,
 			AcknowledgementAge: int64(h.now - f.acceptTime),
 		}
 	}
 	return statuses
+}
+
+// lacksFewBytes bounds the fetch of a planned move to f. caughtUpEntryCount entries can have gigabytes.
+func (f *follower) lacksFewBytes() bool {
+	const maxMissingBytes = 2 * maxInflightBytes
+	r := f.primary.replica
+	return r.log.EstimateBytes(f.match+1, r.commit) <= maxMissingBytes
 }
