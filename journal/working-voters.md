@@ -62,7 +62,7 @@ For overload, 120 nodes with `--replace-delay 10s` got half of their closed-loop
 
 The goodput under overload was 98,000 calls a second against 136,000 in the first run, where the two builds did not have the same neighbours. It was 69,000 against 70,000 in the last, where they ran at once.
 
-In one of 4 full runs on 120 nodes, the repair after `node remove` had not ended after 40 s, instead of about 1 s. The cause is unknown: its logs were not kept, and 37 further removals each took under 2 s.
+In one of 6 complete runs on 120 nodes, the repair after `node remove` had not ended after 40 s, instead of about 1 s. The cause is unknown: its logs were not kept, and 37 further removals each took under 2 s. Two more runs, beside the overload, hit a limit of 175 s before their repair.
 
 ## What failed
 
