@@ -2,6 +2,8 @@ package harness
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 )
 
@@ -18,14 +20,18 @@ func (c *Cluster) CrashDuringWrite(sortKey string) (primary *Process) {
 		return err
 	}
 	// A running manager could depose the primary before the put arrives.
-	c.WaitUntil(3*RecoveryTimeout, "the primary serves without a manager", func() error {
+	c.WaitUntil(3*RecoveryTimeout, "the manager is paused beside a primary", func() error {
 		c.Resume(c.ListManagers()...)
 		if err := putItem("probe", RecoveryTimeout); err != nil {
 			return err
 		}
 		primary = c.FindPrimary(0)
 		c.Pause(c.ListManagers()...)
-		return putItem("probe", syncTimeout)
+		// Beside a voter that is down, no put succeeds without the manager.
+		if count, err := primary.ReadMetric("keelson_primaries"); err != nil || count == 0 {
+			return errors.Join(fmt.Errorf("%s has no primary", primary), err)
+		}
+		return nil
 	})
 	c.Reboot(Exclude(c.ListNodes(), primary)...)
 	if putItem(sortKey, syncTimeout) == nil {

@@ -107,8 +107,8 @@ func (f *fixture) recoverCluster() {
 }
 
 // returnHolderAfterWait hides a rollback from every high-water mark, and keeps the only holder of the lost writes down
-// beyond the wait. After the operator's recovery from its quarantined replicas, none of them may be missing. A
-// replica that has no evidence of their commit is not quarantined, and they must be in its suffix instead.
+// beyond the wait. Writes that needed the witness are not acknowledged. After the operator's recovery from the holder's quarantined
+// replicas, no acknowledged one may be missing. A replica without evidence of their commit must have them in its suffix instead.
 func (f *fixture) returnHolderAfterWait(hasEvidence bool) {
 	const outageDuration, quarantineDelay = 25 * time.Second, 5 * time.Second
 	voters := f.chooseProcesses(f.chooseVoters(), 3)

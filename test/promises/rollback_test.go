@@ -16,7 +16,7 @@ func checkSecondaryDetectsRollbackOfPrimary(t *testing.T) {
 	f.requireNoError(err)
 	voters := f.ListVoters(0)
 	primary, holder, lagging := voters[0], voters[1], voters[2]
-	f.Kill(append(f.ListManagers(), lagging)...)
+	f.Kill(lagging)
 	f.Pause(primary)
 	snapshot := t.TempDir()
 	f.requireNoError(os.CopyFS(snapshot, os.DirFS(primary.BackingDirectory)))
@@ -27,7 +27,7 @@ func checkSecondaryDetectsRollbackOfPrimary(t *testing.T) {
 		version, err = f.client.Put(t.Context(), "key", "", []byte("acknowledged"))
 		f.requireNoError(err)
 	}
-	f.Kill(primary)
+	f.Kill(append(f.ListManagers(), primary)...)
 	f.RollBackData(primary, snapshot)
 
 	// The holder answers its peers at once, but a seal only after the others.

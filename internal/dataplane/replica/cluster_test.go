@@ -53,6 +53,8 @@ type testNode struct {
 	resetCount int
 	// hasLostProgress makes the next restart find damage to the progress record.
 	hasLostProgress bool
+	// witnessRequestCount counts the calls of RequestWitness.
+	witnessRequestCount int
 }
 
 type lostProgressLog struct{ store partition.Store }
@@ -87,6 +89,8 @@ type testCluster struct {
 	queue   []testMessage
 	number  id.ConfigurationNumber
 	version id.ClusterVersion
+	// hasManualWitness leaves the witness to the test.
+	hasManualWitness bool
 }
 
 // newTestCluster starts three initial members with node 0 as the primary, and a fourth node for a learner.
@@ -156,6 +160,7 @@ func (n *testNode) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Durati
 }
 func (n *testNode) RaisePeerHighWaterMark(id.Store, id.Position) {}
 func (n *testNode) RecordAppendDelay(id.Node, time.Duration)     {}
+func (n *testNode) RequestWitness()                              { n.witnessRequestCount++ }
 func (n *testNode) RequestClone(transfer.CloneRequest)           {}
 func (n *testNode) ReportDamage(transfer.DamageReport)           {}
 func (n *testNode) HandleDivergence(id.Partition)                { n.hasDiverged = true }
@@ -261,7 +266,22 @@ func (c *testCluster) runUntilIdle() {
 				delivery.to.host.HandleMessage(partition.GetAddress(delivery.from.member).Peer, delivery.message)
 			}
 		}
+		isActive = isActive || c.witnessWaits()
 	}
+}
+
+// witnessWaits commits the marks of all waiting primaries without the usual delay, and reports whether there were any.
+func (c *testCluster) witnessWaits() (hasMarks bool) {
+	for _, node := range c.nodes {
+		if queue := &node.host.Witness; !c.hasManualWitness && (queue.waitCount > 0 || queue.requestTime != 0) {
+			marks := map[Process]id.Position{}
+			queue.requestTime = c.now
+			node.host.Witness.CollectMarks(marks)
+			node.host.Witness.HandleResponse(nil)
+			hasMarks = hasMarks || len(marks) > 0
+		}
+	}
+	return hasMarks
 }
 
 func (c *testCluster) advanceTime(duration time.Duration) {

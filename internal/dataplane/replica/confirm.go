@@ -25,10 +25,11 @@ const (
 // rise within a term, and a confirmed round covers all earlier ones.
 type confirmation struct {
 	primary *Primary
-	// round is the latest round that has begun.
-	round uint64
-	reads []waitingRead
-	// targets holds the members that completed the last round, or every voter.
+	// round is the latest round that has begun, at roundTime.
+	round     uint64
+	roundTime time.Duration
+	reads     []waitingRead
+	// targets holds the members that completed the last round, or every voter. From cluster version 6 on, it is every voter.
 	targets quorum.Set
 	// waitStart is the time of the last progress while reads wait, and otherwise 0.
 	waitStart, hedgeDeadline time.Duration
@@ -57,6 +58,7 @@ func (c *confirmation) startRound() {
 		return
 	}
 	c.round++
+	c.roundTime = c.primary.host.now
 	if c.waitStart == 0 {
 		c.restartRoundTimers()
 	}
@@ -77,6 +79,9 @@ func (c *confirmation) restartRoundTimers() {
 func (c *confirmation) sendRound() {
 	p := c.primary
 	r := p.replica
+	if p.host.Witness.isNeeded() {
+		c.targets = p.members.getVoters()
+	}
 	for index, f := range p.members.followers {
 		if c.targets.Contains(index+1) && f.confirmedRound < c.round {
 			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM, f.Address, r.promised)
@@ -107,7 +112,8 @@ func (c *confirmation) completeReads() {
 	if len(c.reads) == 0 {
 		return
 	}
-	round := findAgreed(&p.members, p.members.quorum, c.round, func(f *follower) uint64 { return f.confirmedRound })
+	round := p.witness.limitRound(findAgreed(&p.members, p.members.quorum, c.round, getConfirmedRound))
+	defer p.witness.updateWait()
 	if round < c.reads[0].round {
 		return
 	}
@@ -124,6 +130,8 @@ func (c *confirmation) completeReads() {
 	c.reads = fifo.DropPrefix(c.reads, count)
 	p.host.waitingReadCount -= count
 }
+
+func getConfirmedRound(f *follower) uint64 { return f.confirmedRound }
 
 func (c *confirmation) failReads() {
 	reads := c.reads

@@ -241,7 +241,9 @@ func carriesAdmissionNumber(messageType wire.PeerMessageType) bool {
 // acceptSender reports whether message is from the latest admitted process that the primary knows of. An earlier one can
 // still run on a copy of the store, and the manager seals only the latest.
 func (f *follower) acceptSender(message *wire.PeerMessage) bool {
-	f.admissionNumber = max(f.admissionNumber, message.AdmissionNumber)
+	if message.AdmissionNumber > f.admissionNumber {
+		f.admissionNumber, f.marks.reported, f.marks.position = message.AdmissionNumber, progress{}, 0
+	}
 	return message.AdmissionNumber == f.admissionNumber || !carriesAdmissionNumber(message.Type)
 }
 

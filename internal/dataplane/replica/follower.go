@@ -97,6 +97,7 @@ type follower struct {
 	isInDoubt  bool
 	// admissionNumber is the highest that the primary has seen for the follower's store.
 	admissionNumber uint64
+	marks           memberMarks
 
 	confirmedRound uint64
 	// awaitedIndex is the last entry that was in flight at a stall, until the probe ends. Those entries may only be slow,
@@ -156,6 +157,8 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 	}
 	f.recordPresence()
 	f.acceptTime = h.now
+	f.marks.reported.raiseTo(progress{index: index})
+	f.marks.position = max(f.marks.position, id.Position(message.DurablePosition))
 	if index > f.match {
 		f.match = index
 		f.deadline = h.now + appendTimeout

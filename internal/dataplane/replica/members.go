@@ -77,6 +77,17 @@ func findAgreed[T ~uint64 | ~int64](m *memberSet, joint quorum.Joint, own T, get
 	return quorum.FindAgreed(joint, values)
 }
 
+// findUnanimous returns the highest value that every voter has reached.
+func findUnanimous[T ~uint64 | ~int64](m *memberSet, own T, getValue func(*follower) T) T {
+	voters := m.getVoters()
+	for index, f := range m.followers {
+		if voters.Contains(index + 1) {
+			own = min(own, getValue(f))
+		}
+	}
+	return own
+}
+
 // selectLoadClass gives priority to the followers of a partition that cannot commit without one that is catching up.
 func (m *memberSet) selectLoadClass(log *entrylog.Log) partition.LoadClass {
 	firstCached := log.GetFirstCachedIndex()

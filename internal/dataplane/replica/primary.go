@@ -70,6 +70,7 @@ type Primary struct {
 	isolation    isolation
 	throttle     writeThrottle
 	confirmation confirmation
+	witness      witnessWait
 	clock        primaryClock
 	scrubVote    *scrubVote
 	verification transfer.Verification
@@ -105,6 +106,8 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	p.loader.SetTable(r.partition.GetTable())
 	p.voterSetHash = hashVoterSet(command.NewVoters)
 	p.confirmation.primary, p.discarder.primary, p.splitter.primary, p.isolation.primary = p, p, p, p
+	// Most terms follow the failure of a voter, so the first entry waits for none.
+	p.witness = witnessWait{primary: p, indexLag: lag{awaited: uint64(p.changeIndex), deadline: h.now}}
 	r.setRole(rolePrimary)
 	r.primary = p
 	p.updateLoaderHorizon()
@@ -167,11 +170,13 @@ func (p *Primary) addUnappliedBytes(byteCount int) {
 // quorum holds can still lose against a higher number in a later Seal.
 func (p *Primary) advanceCommit() {
 	r := p.replica
-	agreed := findAgreed(&p.members, p.members.quorum, r.durableIndex, func(f *follower) id.Index { return f.match })
+	agreed := p.witness.limitIndex(findAgreed(&p.members, p.members.quorum, r.durableIndex, getMatch))
 	if agreed < p.changeIndex {
+		p.witness.updateWait()
 		return
 	}
 	r.commit = max(r.commit, agreed)
+	p.witness.updateWait()
 	r.stable = max(r.stable, min(r.getStableLimit(), findAgreed(&p.members, p.members.quorum, r.durableIndex, getConsistentMatch)))
 	r.retain = r.durableIndex
 	for _, f := range p.members.followers {
@@ -189,6 +194,8 @@ func (p *Primary) advanceCommit() {
 	}
 	p.splitter.advanceSplit()
 }
+
+func getMatch(f *follower) id.Index { return f.match }
 
 func getConsistentMatch(f *follower) id.Index { return f.consistentMatch }
 
@@ -294,6 +301,7 @@ func (p *Primary) stopServing() {
 	p.addUnappliedBytes(-p.unappliedBytes)
 	p.replica.log.EvictThrough(&p.host.entryCache, p.replica.getApplied())
 	p.verification.Stop()
+	p.witness.endWait()
 	p.stopServices(primaryStopped)
 }
 
@@ -341,7 +349,7 @@ func (p *Primary) handleTick() {
 	if lacksSpace {
 		p.confirmation.probeQuorum()
 	}
-	if (p.areWritesStalled() && !lacksSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse {
+	if (p.areWritesStalled() && !lacksSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse && !p.witness.isManagerLate() {
 		p.nextStallResponse = h.now + stallResponseInterval
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
 		p.widenQuorumProbe()
@@ -374,6 +382,7 @@ func (p *Primary) handleResponse(from partition.Address, message *wire.PeerMessa
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED:
 		f.confirmedRound = max(f.confirmedRound, message.Round)
+		f.marks.reported.raiseTo(progress{round: message.Round})
 		p.confirmation.completeReads()
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED:
 		f.handleAccepted(message)

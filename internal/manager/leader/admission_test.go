@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -440,19 +438,4 @@ func TestPrimaryIgnoresProcessBeforeOneThatWasSealed(t *testing.T) {
 	c.invokeMethod("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: voters[2].heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
 	voters[1].isMuted, voters[1].isCutOff = true, false
 	c.requireNoQuorumWith(voters[1], number)
-}
-
-// A clone below the file system looks like a volume that has moved, so the guarantees assume that its original has stopped.
-func TestOriginalOfAdmittedCloneAcknowledgesNoWrite(t *testing.T) {
-	c := startCluster(t, 3, 3, 1, view.Options{})
-	voters := c.listVoters(0)
-	partitionID, original := c.getPartition(0).ID, voters[1]
-	voters[0].isMuted, original.isMuted, voters[2].isCutOff = true, true, true
-	testutil.RequireValue(t, "the admission of the clone",
-		c.awaitVerdict(c.cloneProcess(original), time.Minute), wire.Admission_ADMISSION_ADMITTED)
-	var violation error
-	if c.writeEntry(partitionID) {
-		violation = errors.New("the original and its primary have acknowledged a write that the clone lacks")
-	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -7,13 +7,14 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // fakeNode stands for a node's agent and disk, and runs the real replica logic. Syncs and messages between nodes take no
-// time.
+// time, and the witness accepts every mark at once.
 type fakeNode struct {
 	cluster *fakeCluster
 	// heartbeat is the node's identity and state.
@@ -40,6 +41,8 @@ type fakeNode struct {
 	disk *memhost.Disk
 	// host is nil until the first use of disk after a restart.
 	host *memhost.Host
+	// hostTime replaces the cluster's monotonic time while it is later.
+	hostTime time.Duration
 	// The node is in fakeCluster.busyNodes, and in fakeCluster.scheduledNodes.
 	isBusy, isScheduled bool
 }
@@ -62,7 +65,7 @@ func (n *fakeNode) getHost() *memhost.Host {
 		n.isBusy = true
 		c.busyNodes = append(c.busyNodes, n)
 	}
-	n.host.SetTime(c.now, id.Time(c.now/time.Microsecond))
+	n.host.SetTime(max(c.now, n.hostTime), id.Time(c.now/time.Microsecond))
 	return n.host
 }
 
@@ -181,9 +184,11 @@ func (n *fakeNode) executeCommand(command *wire.ReplicaCommand) {
 	n.getHost().HandleCommand(command)
 }
 
-// writeEntry offers a new value to every replica that serves as the primary, and reports whether one committed it at once.
+// writeEntry offers a new value to every replica that serves as the primary, and reports whether one committed it at once,
+// or after the delay of the witness.
 func (c *fakeCluster) writeEntry(partitionID id.Partition) bool {
 	isAcknowledged := false
+	var proposers []*fakeNode
 	for _, n := range c.nodes {
 		if n.host == nil {
 			continue
@@ -193,6 +198,7 @@ func (c *fakeCluster) writeEntry(partitionID id.Partition) bool {
 			continue
 		}
 		n.getHost()
+		proposers = append(proposers, n)
 		value := c.random.Uint64()
 		var batch partition.Batch
 		batch.Put(makeValueKey(primary, value), []byte{1})
@@ -203,6 +209,14 @@ func (c *fakeCluster) writeEntry(partitionID id.Partition) bool {
 				isAcknowledged = true
 			}
 		})
+	}
+	c.runNodes()
+	for _, n := range proposers {
+		// The cluster's time stays, so that a test's writes to many partitions are simultaneous.
+		if !isAcknowledged && n.isRunning() {
+			n.hostTime = max(n.hostTime, c.now) + replica.MinWitnessDelay
+			n.getHost()
+		}
 	}
 	c.runNodes()
 	return isAcknowledged

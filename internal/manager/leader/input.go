@@ -20,6 +20,16 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 	l.registry.RecordLiveness(nodeID, alive)
 }
 
+// HandleWitnessRequest calls respond once the marks of request are committed. It drops a request that sender has since replaced.
+func (l *Leader) HandleWitnessRequest(now time.Duration, sender id.Node, request *wire.WitnessRequest, respond func(*wire.WitnessResponse)) {
+	l.term.Now = now
+	if !l.isLoaded {
+		l.deferInput(func() { l.HandleWitnessRequest(l.term.Now, sender, request, respond) })
+		return
+	}
+	l.witness.HandleRequest(sender, request, respond)
+}
+
 // HandleAdmin runs a method of AdminService, except the four that concern manager members.
 func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, respond partition.Responder) {
 	l.term.Now = now

@@ -45,6 +45,7 @@ type Leader struct {
 	clock             *nodes.Clock
 	restarts          *nodes.RestartTracker
 	registry          *nodes.Registry
+	witness           *nodes.Witness
 	window            *reconfigure.Window
 	stalls            *reconfigure.StallLimiter
 	repairQueue       *scheduler.RepairQueue
@@ -179,7 +180,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		l.dropper.AdvanceDrops()
 		l.handovers.CompleteHandovers()
 		l.calls.PollCalls()
-		deadline = min(l.nextTick, l.repairQueue.GetDeadline(l.nextTick))
+		deadline = min(l.nextTick, l.repairQueue.GetDeadline(l.nextTick), l.witness.CommitMarks())
 		if len(l.work.Dirty) > 0 {
 			deadline = now
 		}

@@ -34,6 +34,7 @@ func NewLeader(
 	l.clock = nodes.NewClock(l.term, l.lists, l.nodes, l.tables)
 	l.restarts = nodes.NewRestartTracker(l.term, l.nodes, l.tables)
 	l.registry = nodes.NewRegistry(l.term, l.work, l.nodes, l.tables, l.restarts)
+	l.witness = nodes.NewWitness(l.term, l.nodes, l.registry)
 	selector := promotion.NewSelector(l.term, l.work, l.nodes, l.tables, l.sender, l.registry)
 	l.window = reconfigure.NewWindow(l.term, l.work, l.nodes)
 	l.stalls = reconfigure.NewStallLimiter(l.term, l.work, l.nodes)

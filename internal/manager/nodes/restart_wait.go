@@ -37,14 +37,14 @@ func advanceRestartWait(n *view.Node, heartbeat *wire.Heartbeat, hasStoppedClean
 	r.RestartWait.ContactDuration = min(int64(n.ContactDuration), r.RestartWait.RequiredDuration)
 }
 
-// makeRestartWait returns the wait of a new process. After an exact restart, it continues that of the previous one. A
-// SealedWait can shorten it for one partition.
+// makeRestartWait returns the wait of a new process. After an exact restart, or one that meets a complete mark, it continues that
+// of the previous one. A SealedWait can shorten it for one partition.
 func makeRestartWait(n *view.Node, heartbeat *wire.Heartbeat, hasStoppedCleanly bool) *wire.RestartWait {
 	r, previous := n.Record, n.Record.RestartWait
 	wait := &wire.RestartWait{Incarnation: heartbeat.Incarnation, RequiredDuration: int64(UnprovenRestartTimeout)}
 	if r.StoreId == heartbeat.StoreId {
 		wait.EarlierContactDuration = previous.GetEarlierContactDuration() + previous.GetContactDuration()
-		if hasStoppedCleanly || slices.Contains(heartbeat.MarkedIncarnations, r.Incarnation) {
+		if n.HasCompleteMark || hasStoppedCleanly || slices.Contains(heartbeat.MarkedIncarnations, r.Incarnation) {
 			wait.RequiredDuration = previous.GetRequiredDuration() - previous.GetContactDuration()
 		}
 	} else if heartbeat.ClusterId == 0 {

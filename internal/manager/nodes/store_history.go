@@ -101,6 +101,7 @@ func mayBeOutdated(n *view.Node, heartbeat *wire.Heartbeat) bool {
 
 // recordActivation adds an active process to the history of the current store, and reports whether that has changed.
 func recordActivation(n *view.Node, heartbeat *wire.Heartbeat) (hasChanged bool) {
+	n.HasCompleteMark = n.HasCompleteMark || heartbeat.NeedsWitness
 	history := ensureHistory(n)
 	incarnation := history.Incarnation
 	if slices.Contains(heartbeat.ActivatedIncarnations, heartbeat.Incarnation) {
@@ -140,7 +141,7 @@ func (rg *Registry) switchStore(n *view.Node, store uint64) {
 	current.Former = false
 	current.FinalHighWaterMark = 0
 	r.PreviousStores = slices.DeleteFunc(r.PreviousStores, func(previous uint64) bool { return previous == store })
-	n.ReplicaCommands = nil
+	n.ReplicaCommands, n.HasCompleteMark = nil, false
 	rg.trimFormerStores(n)
 }
 

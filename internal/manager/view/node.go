@@ -33,6 +33,9 @@ type Node struct {
 	// Record is empty for a node that a configuration names but that has not registered in this generation.
 	Record                 *wire.NodeRecord
 	CommittedHighWaterMark uint64
+	// HasCompleteMark is true if the high-water mark covers every committed entry of the store that another voter lacks. A record
+	// alone does not prove that, because the manager may have been rolled back or rebuilt, or have had no witness yet.
+	HasCompleteMark bool
 	// Partitions lists every partition whose record names the node.
 	Partitions []*Partition
 	// SourceCount is the number of its partitions that have a learner and a quorum.

@@ -66,6 +66,8 @@ type Health struct {
 	SyncDuration time.Duration
 	// HasSuffixes is true if the directory may hold saved suffixes.
 	HasSuffixes bool
+	// NeedsWitness is as in wire.Heartbeat.
+	NeedsWitness bool
 }
 
 // Diagnostics is collected only for a heartbeat, whereas Health is read at every tick.
@@ -99,6 +101,8 @@ type Host interface {
 	SetClusterClock(clock *clustertime.Clock)
 	// SetRepairRate takes HeartbeatResponse.RepairRate.
 	SetRepairRate(bytesPerSecond uint64)
+	// HandleWitnessResponse follows each WitnessCall.SendRequest once.
+	HandleWitnessResponse(response *wire.WitnessResponse)
 	// GetPeerHighWaterMark returns the highest durable position that store has acknowledged.
 	GetPeerHighWaterMark(store id.Store) id.Position
 	DeleteQuarantinedStore(store id.Store)
@@ -145,6 +149,7 @@ type Agent struct {
 	lookups   tableLookups
 	stalls    stallBatch
 	storeList storeListState
+	Witness   WitnessCall
 	// memberHighWaterMarks makes the node a holder of the manager members' high-water marks.
 	memberHighWaterMarks highwater.Set
 	// isInformed is true once a leader has addressed this process. Any other message can be older than the marks that the
@@ -171,6 +176,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 	}
 	a.admin = adminForwarder{controlChannel: &a.controlChannel, lastID: random.Uint64()}
 	a.lookups.admin = &a.admin
+	a.Witness.controlChannel = &a.controlChannel
 	host.SetClusterClock(a.clock.GetClock())
 	a.watcher = liveness.NewWatcher(now, liveness.Candidate{ID: a.node, Zone: identity.Zone, Rack: identity.Rack}, watcherOutput{a})
 	a.links = liveness.NewLinkMonitor(now, a.watcher, linkOutput{watcherOutput{a}})
@@ -199,6 +205,7 @@ func (a *Agent) Tick(now time.Duration) {
 	a.watcher.Tick(now)
 	a.links.Tick(now, a.HasLeader())
 	a.maybeSendHeartbeat()
+	a.Witness.maybeSendRequest()
 	a.flushStallResponses()
 	a.routing.retryRouting()
 	a.advancePeerCheck()
@@ -278,6 +285,8 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	switch {
 	case message.HeartbeatResponse != nil:
 		a.handleHeartbeatResponse(message.HeartbeatResponse, message.Assignment)
+	case message.WitnessResponse != nil:
+		a.Witness.handleResponse(message.Incarnation, message.WitnessResponse)
 	case message.RoutingUpdate != nil:
 		a.routing.applyRouting(message.RoutingUpdate)
 	case message.ReplicaCommands != nil:
@@ -287,6 +296,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 			a.host.HandleCommands(replicaCommands)
 		}
 	}
+	a.Witness.maybeSendRequest()
 }
 
 // HandleNodeDisconnect reports a broken connection or a failed dial to a node.

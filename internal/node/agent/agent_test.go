@@ -27,6 +27,8 @@ var selfID = uint64(id.HashNodeName("self"))
 
 // testHost records an Agent's effects. Messages are listed by receiver: a node ID or a manager address.
 type testHost struct {
+	witnessResponses []*wire.WitnessResponse
+
 	*Agent
 
 	now     time.Duration
@@ -67,12 +69,16 @@ func (h *testHost) DeleteQuarantinedStore(id.Store)           {}
 func (h *testHost) Stop(err error)                            { h.stopErr = err }
 func (h *testHost) StopReplicas()                             { h.calls = append(h.calls, "stop replicas") }
 func (h *testHost) RaiseDoubtLevel(wire.DoubtLevel)           {}
-func (h *testHost) SetRepairRate(uint64)                      {}
-func (h *testHost) SetAdmissionNumber(uint64)                 {}
-func (h *testHost) CompleteAdmission(*wire.ReplicaAdmission)  {}
-func (h *testHost) Activate(*wire.ReplicaAdmission, uint64)   { h.calls = append(h.calls, "activate") }
-func (h *testHost) GetWallTime() id.Time                      { return 0 }
-func (h *testHost) SetClusterClock(*clustertime.Clock)        {}
+func (h *testHost) HandleWitnessResponse(response *wire.WitnessResponse) {
+	h.witnessResponses = append(h.witnessResponses, response)
+}
+
+func (h *testHost) SetRepairRate(uint64)                     {}
+func (h *testHost) SetAdmissionNumber(uint64)                {}
+func (h *testHost) CompleteAdmission(*wire.ReplicaAdmission) {}
+func (h *testHost) Activate(*wire.ReplicaAdmission, uint64)  { h.calls = append(h.calls, "activate") }
+func (h *testHost) GetWallTime() id.Time                     { return 0 }
+func (h *testHost) SetClusterClock(*clustertime.Clock)       {}
 func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))
 }

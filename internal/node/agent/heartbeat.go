@@ -110,6 +110,7 @@ func (a *Agent) setLeader(address string) {
 	a.managers.leader = address
 	a.routing.subscribed = false
 	a.admin.interruptAdminCalls()
+	a.Witness.resetBackoff()
 	if address == "" {
 		a.heartbeat.sendAt = min(a.heartbeat.sendAt, a.now+liveness.PeerHeartbeatInterval)
 	}
@@ -189,6 +190,7 @@ func (a *Agent) sendHeartbeat() {
 		a.heartbeat.fullTime = a.now
 	}
 	heartbeat.HasSuffixes, heartbeat.DiskFullDuration = health.HasSuffixes, int64(a.now-a.heartbeat.fullTime)
+	heartbeat.NeedsWitness = health.NeedsWitness
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
 	a.host.SetClusterClock(a.clock.GetClock())
 	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address

@@ -45,10 +45,12 @@ func (h agentHost) GetDiagnostics() agent.Diagnostics {
 }
 
 func (h agentHost) GetHealth() agent.Health {
+	// The version is read before the position.
+	needsWitness := h.GetClusterVersion() >= id.ClusterVersion6
 	return agent.Health{
 		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
 		TotalBytes: h.space.totalBytes.Load(), FreeBytes: h.space.freeBytes.Load(),
-		HasSuffixes: h.hasSuffixes.Load(), SyncDuration: h.commit.getSustainedSyncDuration(h.driver.GetTime()),
+		HasSuffixes: h.hasSuffixes.Load(), SyncDuration: h.commit.getSustainedSyncDuration(h.driver.GetTime()), NeedsWitness: needsWitness,
 	}
 }
 

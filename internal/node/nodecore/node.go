@@ -65,6 +65,7 @@ type Node struct {
 	restart      restartState
 	control      controlState
 	clock        clockState
+	witness      witnessState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerHighWaterMarks sync.Map
 	appendDelays       appendDelayMeter
@@ -99,6 +100,7 @@ func (n *Node) connectParts() {
 	}}
 	n.eraser = eraser{resources: shared, space: &n.space, checkpoints: &n.checkpoints}
 	n.logReclaimer = logReclaimer{resources: shared, space: &n.space, checkpoints: &n.checkpoints}
+	n.witness.node = n
 	n.copyFlusher = copyFlusher{resources: shared}
 	n.scrubs = scrubScheduler{resources: shared, space: &n.space}
 }

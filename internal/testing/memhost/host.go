@@ -43,7 +43,8 @@ type Host struct {
 	// CopyDelay is the result of ReserveCopyBandwidth.
 	CopyDelay time.Duration
 
-	disk *Disk
+	needsWitness bool
+	disk         *Disk
 	// durable is the position that the replicas know to be durable.
 	durable id.Position
 }
@@ -83,7 +84,7 @@ func (h *Host) FinishLoad(index int) {
 	load.Finish()
 }
 
-// RunUntilIdle completes the syncs, the loads and the checkpoints that the replicas ask for.
+// RunUntilIdle completes the syncs, the loads, the requests for the witness and the checkpoints that the replicas ask for.
 func (h *Host) RunUntilIdle() {
 	for {
 		h.Flush()
@@ -92,6 +93,10 @@ func (h *Host) RunUntilIdle() {
 			h.FinishLoad(0)
 		case h.durable < h.disk.getEnd():
 			h.SyncLog()
+		case h.needsWitness:
+			h.needsWitness = false
+			h.Witness.CollectMarks(map[replica.Process]id.Position{})
+			h.Witness.HandleResponse(nil)
 		case h.NeedsCopyFlush():
 			finishFlush := h.BeginCopyFlush()
 			finishFlush()
@@ -184,6 +189,8 @@ func (e environment) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Dura
 func (e environment) RecordAppendDelay(id.Node, time.Duration)     {}
 func (e environment) RaisePeerHighWaterMark(id.Store, id.Position) {}
 func (e environment) HandleDivergence(id.Partition)                {}
+
+func (e environment) RequestWitness() { e.needsWitness = true }
 
 // RequestClone answers in a load, so that the caller decides when.
 func (e environment) RequestClone(request transfer.CloneRequest) {

@@ -80,6 +80,8 @@ func (d nodeDriver) startTask(queue nodecore.Queue) {
 		finishTask()
 	}
 	switch {
+	case queue == nodecore.QueueWitness:
+		d.process.runAfter(w.drawDelay(controlTaskDuration), runWithoutBlocking)
 	case queue != nodecore.QueueControl && queue != nodecore.QueueMonitor:
 		d.device.runAfterIO(w.syncDelay, func() { d.startThread(runTask, finishTask) })
 	case !d.isActive || w.drawChance(0.05):

@@ -76,7 +76,7 @@ func captureSnapshot(w *world, target *node) *machineSnapshot {
 func restoreSnapshot(w *world, snapshot *machineSnapshot) {
 	w.writeTrace("FAULT the manager is rolled back together with %s", snapshot.target.name)
 	w.counters["path: manager rolled back with a node"]++
-	getState[snapshotFaults](w).isManagerRestored = true
+	getState[snapshotFaults](w).isManagerRestored, w.injector.hasLostMarks = true, true
 	for _, stopped := range w.listServers() {
 		stopped.stopProcess(true)
 	}

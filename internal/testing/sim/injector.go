@@ -18,6 +18,8 @@ type injector struct {
 	// suspensionCount is the number of disk rollbacks whose holders must stay reachable.
 	suspensionCount int
 	hasLostManager  bool
+	// hasLostMarks is true once a rollback of the manager may have undone a commit of high-water marks.
+	hasLostMarks bool
 	// resigned is the process of the latest leader that has resigned, or nil.
 	resigned *process
 	// lastExitTime is the latest time at which hooks.explainsNodeExit has attributed the exit of a node to a fault.

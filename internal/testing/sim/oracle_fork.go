@@ -9,8 +9,8 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Two things may cost a partition committed entries: a forced recovery, and a rollback whose holders were removed by the
-// operator, or that has left no local evidence and whose holders are silent for 20 s.
+// Two things may cost a partition committed entries: a forced recovery, and a rollback of entries without a witness, if the
+// operator has removed their holders, or it has left no local evidence and they are silent for 20 s.
 // The oracle then starts a new true history at that promotion, and requires that the copies of the old one
 // stay intact until the operator deletes or uses them.
 var _ = registerFamily(family{name: "fork", setUp: setUpForkChecks})
@@ -272,7 +272,7 @@ func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
 
 func (o *forkOracle) permitsRollbackLoss(record *partitionRecord) bool {
 	isRemoved := func(member *wire.Member) bool { return o.world.nodesByID[id.Node(member.NodeId)].mayBeRemoved }
-	return o.areHoldersSilent(record) &&
+	return o.world.mayLackWitness() && o.areHoldersSilent(record) &&
 		(o.hasRestartWaitEnded(record) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isRemoved))
 }
 

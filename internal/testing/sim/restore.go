@@ -72,9 +72,15 @@ func (r *rollbackRecord) observeStart() {
 	r.isRecorded = r.isRecorded || r.isShownByMark() && r.owner.clusterVersion >= id.ClusterVersion5
 }
 
-// permitsLoss is the assumption of the guarantees: the rollback has left no evidence, and the whole wait has passed.
+// permitsLoss is the assumption of the guarantees: the rollback has left no evidence, the manager is no witness of the
+// writes, and the whole wait has passed.
 func (r *rollbackRecord) permitsLoss() bool {
-	return r != nil && !r.isRecorded && !r.isShownByMark() && r.owner.world.now >= r.time+minRestartWait
+	return r != nil && !r.isRecorded && !r.isShownByMark() && r.owner.world.mayLackWitness() && r.owner.world.now >= r.time+minRestartWait
+}
+
+// mayLackWitness reports whether the manager may lack the marks of an entry that only a quorum holds.
+func (w *world) mayLackWitness() bool {
+	return w.creationVersion != 0 && w.creationVersion < id.ClusterVersion6 || w.injector.hasLostManager || w.injector.hasLostMarks
 }
 
 func (n *node) countDoubts() (count int) {

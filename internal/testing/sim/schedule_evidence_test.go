@@ -71,7 +71,7 @@ func TestSuspicionSurvivesRebootBeforeAdmission(t *testing.T) {
 	})
 }
 
-// The next two tests are the boundary of the guarantees' assumption about block-level rollbacks.
+// The next two tests are the boundary of the guarantees' assumption about a block-level rollback of a voter and the manager.
 func TestBlockRollbackLosesNoWriteWhoseHolderReturnsInTime(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		holder, rolledBack, lagging := s.rollBackWrite()
@@ -88,7 +88,7 @@ func TestBlockRollbackLosesNoWriteWhoseHolderReturnsInTime(t *testing.T) {
 }
 
 // An overwrite of the files, followed by a reboot, leaves the same disk.
-func TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent(t *testing.T) {
+func TestRollbackOfVoterAndManagerLosesNoWriteWhoseHolderStaysSilent(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		_, rolledBack, lagging := s.rollBackWrite()
 		s.startWithManager(rolledBack, lagging)
@@ -156,9 +156,10 @@ func TestDoubtThatEndsAfterCleanStopStaysEnded(t *testing.T) {
 	})
 }
 
-// The copy acknowledges a write, and the manager gets none of its heartbeats after the activation.
+// The copy acknowledges a write, and the manager gets none of its heartbeats after the activation. The witness refuses the
+// marks of such a process.
 func TestOriginalLacksNoWriteOfUnreportedCopy(t *testing.T) {
-	runScript(t, 3, func(s *script) {
+	runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion5 }, func(s *script) {
 		holder, copied, lagging := s.primary, s.secondaries[0], s.secondaries[1]
 		s.stopNodes(lagging)
 		s.runFor(time.Second)

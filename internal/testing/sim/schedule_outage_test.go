@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
 // The old primary still sends heartbeats to every member, and learns of no leader to which it could report a stall.
@@ -14,7 +16,7 @@ func TestPrimaryThatReceivesNothingIsReplaced(t *testing.T) {
 }
 
 func TestNewLeaderWaitsForHolderThatHasJustDied(t *testing.T) {
-	runScriptWith(t, 3, func(p *parameters) { p.managerCount = 3 }, func(s *script) {
+	runScriptWith(t, 3, func(p *parameters) { p.managerCount, p.creationVersion = 3, id.ClusterVersion5 }, func(s *script) {
 		holder, restarted := s.primary, s.secondaries[0]
 		s.runFor(5 * time.Second)
 		s.stopNodes(holder)

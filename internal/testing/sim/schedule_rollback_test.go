@@ -12,8 +12,8 @@ import (
 // promptFailover is far below the wait for a silent voter.
 const promptFailover = 8 * time.Second
 
-// rollBackWrite leaves one acknowledged write only on the primary, which has not recorded its commit. It stops the
-// manager and all voters.
+// rollBackWrite leaves one acknowledged write only on the primary, which has not recorded its commit. It rolls the
+// manager back too, which would otherwise have the write's marks. It stops the manager and all voters.
 func (s *script) rollBackWrite() (holder, rolledBack, lagging *node) { return s.rollBackWrites(1) }
 
 // rollBackWrites is rollBackWrite for writeCount writes. The primary has recorded the commit of all but the last.
@@ -23,14 +23,19 @@ func (s *script) rollBackWrites(writeCount int) (holder, rolledBack, lagging *no
 
 func (s *script) rollBackWritesWith(writeCount int, method restoreMethod) (holder, rolledBack, lagging *node) {
 	holder, rolledBack, lagging = s.primary, s.secondaries[0], s.secondaries[1]
-	s.managers[0].stopProcess(false)
+	manager := s.managers[0]
 	s.stopNodes(lagging)
-	image := rolledBack.captureImage()
+	image, managerFiles := rolledBack.captureImage(), manager.device.files.Clone()
 	for range writeCount {
 		s.commitWrite()
 	}
 	s.stopNodes(holder)
 	s.restoreImageUnseen(rolledBack, image, method)
+	manager.device.restoreLog(managerFiles, restoreBlocks)
+	s.injector.hasLostMarks = true
+	for _, spare := range s.spares {
+		spare.restartAfter(0, false) // It holds the manager's high-water mark.
+	}
 	return holder, rolledBack, lagging
 }
 
@@ -145,7 +150,7 @@ func TestRolledBackFollowerCatchesUpWithIdlePrimary(t *testing.T) {
 
 // The rollback undoes the promise that deposed the first primary, which has heard nothing since.
 func TestAdmissionRepeatsPromiseThatRollbackUndid(t *testing.T) {
-	runScript(t, 3, func(s *script) {
+	runScriptWithAndWithoutWitness(t, 3, func(s *script) {
 		deposed, manager := s.primary, s.managers[0]
 		images := []*nodeImage{s.secondaries[0].captureImage(), s.secondaries[1].captureImage()}
 		isIsolated := func(from, to *machine, _ any) bool { return from == deposed.machine || to == deposed.machine }
@@ -300,7 +305,7 @@ func TestAbandonedQuorumStopsServingWhenItIsReachable(t *testing.T) {
 }
 
 func TestRestartedNodeDoesNotSupportAbandonedPrimary(t *testing.T) {
-	runScript(t, 5, func(s *script) {
+	runScriptWithAndWithoutWitness(t, 5, func(s *script) {
 		abandoned := s.recoverFromSecondary()
 		s.stopNodes(abandoned[1])
 		s.dropMessages(func(from, to *machine, message any) bool {
@@ -342,15 +347,7 @@ func TestRebuildDeposesAbandonedPrimary(t *testing.T) {
 // The holder is a voter that has not heard from the new primary, and the only source that the learner reaches at first.
 func TestLearnerCopiesNothingFromConflictingVoter(t *testing.T) {
 	runScript(t, 4, func(s *script) {
-		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
-		s.managers[0].stopProcess(false)
-		s.stopNodes(lagging)
-		image := rolledBack.captureImage()
-		for range 20 {
-			s.commitWrite()
-		}
-		s.stopNodes(holder)
-		s.restoreImageUnseen(rolledBack, image, restoreBlocks)
+		holder, rolledBack, lagging := s.rollBackWrites(20)
 		s.startWithManager(rolledBack, lagging)
 		s.commitWrite()
 		var chunk capturedMessage

@@ -302,7 +302,7 @@ func TestLostWriteIsKeptAfterSplitsAndRebuild(t *testing.T) {
 }
 
 func TestRebuildDeposesAbandonedPrimaryOfSplitPartition(t *testing.T) {
-	runScript(t, 7, func(s *script) {
+	runScriptWithAndWithoutWitness(t, 7, func(s *script) {
 		abandoned, root := s.recoverFromSecondary(), s.getRoot()
 		s.waitUntil("the partition is repaired", func() bool { return len(s.getCurrentVoters()) == 3 })
 		s.splitLeaf(root)

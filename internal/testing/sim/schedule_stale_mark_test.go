@@ -13,7 +13,7 @@ import (
 
 // The manager declares the node down while it still acknowledges writes, so the verdict does not date its mark.
 func TestRollbackAfterManagerLinkCutWaitsForHolder(t *testing.T) {
-	runScript(t, 3, func(s *script) {
+	runScriptWithAndWithoutWitness(t, 3, func(s *script) {
 		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
 		manager := s.managers[0].machine
 		s.dropMessages(matchPeerMessageTo(lagging), func(from, to *machine, _ any) bool {
@@ -36,7 +36,7 @@ func TestRollbackAfterManagerLinkCutWaitsForHolder(t *testing.T) {
 
 // The holder reaches the manager after the write, and then stays down for longer than any wait.
 func TestHolderForwardsMarkOfCutOffNode(t *testing.T) {
-	runScript(t, 3, func(s *script) {
+	runScriptWithAndWithoutWitness(t, 3, func(s *script) {
 		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
 		manager := s.managers[0].machine
 		s.dropMessages(matchPeerMessageTo(lagging), func(from, to *machine, _ any) bool {

@@ -1,5 +1,5 @@
-// Package witnessmodel searches all schedules of one partition whose commits need a witness. The servers do not have that
-// rule; journal/witness.md has the design and the results.
+// Package witnessmodel searches all schedules of one partition whose commits need a witness. docs/internals/witness.md
+// has the protocol, and journal/witness.md the results.
 //
 // There are three voters. The disk of one can be rolled back or cloned below the file system, which leaves no local evidence.
 // No failover waits for a silent voter.
@@ -11,7 +11,7 @@ import "slices"
 type Rules struct {
 	// WitnessesCommits makes a commit need all voters, or a quorum whose positions the manager has committed.
 	WitnessesCommits bool
-	// WitnessesReads makes a read need all voters, or a quorum and the manager.
+	// WitnessesReads makes a read need all voters, or a quorum of processes that the manager has admitted last.
 	WitnessesReads bool
 
 	// The next fields each remove one rule.
@@ -257,14 +257,16 @@ func (s *search) commitEntries(next state, index int) {
 // readEntries needs a committed entry of the primary's configuration, except in the first one.
 func (s *search) readEntries(next state, index int) {
 	p := next.processes[index]
-	var confirmations [voterCount]int8
+	var confirmations, admitted [voterCount]int8
 	for followerIndex, follower := range next.processes {
-		if canFollow(follower, p.primary.number) {
-			confirmations[getVoter(followerIndex)] = 1
+		if voter := getVoter(followerIndex); canFollow(follower, p.primary.number) && (voter != getVoter(index) || followerIndex == index) {
+			if confirmations[voter] = 1; follower.admission == next.admissions[voter] {
+				admitted[voter] = 1
+			}
 		}
 	}
 	count := countEqual(confirmations, 1)
-	if p.primary.number > 1 && p.primary.commitLength == 0 || count < 2 || s.WitnessesReads && count < voterCount && next.number != p.primary.number {
+	if p.primary.number > 1 && p.primary.commitLength == 0 || count < 2 || s.WitnessesReads && count < voterCount && countEqual(admitted, 1) < 2 {
 		return
 	}
 	result := p.log.truncateAt(p.primary.commitLength)

@@ -158,11 +158,10 @@ func TestPeersDetectRollbackOfNode(t *testing.T) {
 	snapshot := t.TempDir()
 	testutil.RequireNoError(t, os.CopyFS(snapshot, os.DirFS(faultTarget.BackingDirectory)))
 	cluster.Resume(faultTarget)
-	// Each commit now needs the target's acknowledgement.
-	cluster.Kill(other)
+	// Without the manager, each commit needs the target's acknowledgement.
 	load.WaitForProgress()
 
-	cluster.Kill(faultTarget)
+	cluster.Kill(faultTarget, other)
 	cluster.RollBackData(faultTarget, snapshot)
 	cluster.StartProcesses(append(cluster.ListManagers(), faultTarget, other)...)
 	cluster.WaitForLogText(harness.RecoveryTimeout, faultTarget, "has seen position")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
@@ -68,39 +69,54 @@ func (f *fixture) countItems(prefix string) int {
 	return len(page.Items)
 }
 
-// stopManagers leaves the partition with a primary, also if a spurious failover was in progress.
-func (f *fixture) stopManagers() {
-	f.t.Helper()
-	f.WaitUntil(stepTimeout, "the primary serves without a manager", func() error {
-		f.StartProcesses(f.ListManagers()...)
-		f.putItem("old")
-		f.Kill(f.ListManagers()...)
-		return f.tryPut("old", 10*time.Second)
-	})
-}
-
-// rollBackWrites leaves acknowledged writes only on the holder, which is the only process that still runs.
+// rollBackWrites leaves acknowledged writes only on the holder, which is the only process that still runs. It rolls the
+// manager back too, which would otherwise have their marks.
 func (f *fixture) rollBackWrites() {
 	f.t.Helper()
 	f.RollBackBlocks(f.rolledBack, f.writeAfterSnapshot())
 }
 
-// writeAfterSnapshot is rollBackWrites without the restore.
+// writeAfterSnapshot is rollBackWrites without the restore of the node.
 func (f *fixture) writeAfterSnapshot() (snapshot string) {
 	f.t.Helper()
+	members := f.ListManagers()
+	snapshots := f.writeAfterSnapshots(append([]*harness.Process{f.rolledBack}, members...)...)
+	for index, member := range members {
+		f.RollBackBlocks(member, snapshots[index+1])
+	}
+	return snapshots[0]
+}
+
+// writeAfterSnapshots kills the lagging voter, copies the directories of processes at one moment, writes, and kills the manager
+// and rolledBack. It starts again after a spurious failover, whose number a restored manager would lack.
+func (f *fixture) writeAfterSnapshots(processes ...*harness.Process) (snapshots []string) {
+	f.t.Helper()
 	f.Kill(f.lagging)
-	f.stopManagers()
-	f.Pause(f.rolledBack)
-	snapshot = f.t.TempDir()
-	if err := os.CopyFS(snapshot, os.DirFS(f.rolledBack.BackingDirectory)); err != nil {
-		f.t.Fatal(err)
-	}
-	f.Resume(f.rolledBack)
-	for index := range lostWriteCount {
-		f.putItem(fmt.Sprint("acknowledged-", index))
-	}
-	f.Kill(f.rolledBack)
-	return snapshot
+	f.WaitUntil(3*stepTimeout, "one primary takes all writes", func() error {
+		f.putItem("old")
+		number := f.DescribePartition(0).Number
+		f.Pause(processes...)
+		snapshots = nil
+		for _, process := range processes {
+			snapshots = append(snapshots, f.t.TempDir())
+			testutil.RequireNoError(f.t, os.CopyFS(snapshots[len(snapshots)-1], os.DirFS(process.BackingDirectory)))
+		}
+		f.Resume(processes...)
+		for index := range lostWriteCount {
+			f.putItem(fmt.Sprint("acknowledged-", index))
+		}
+		if described := f.DescribePartition(0); described.Number == number && described.Primary != "" {
+			return nil
+		}
+		for index := range lostWriteCount {
+			f.WaitUntil(stepTimeout, "a delete succeeds", func() error {
+				return f.client.Delete(f.t.Context(), "key", fmt.Sprint("acknowledged-", index))
+			})
+		}
+		return errors.New("the partition has failed over")
+	})
+	f.Kill(append(f.ListManagers(), f.rolledBack)...)
+	return snapshots
 }
 
 // startOthers starts every process but the holder, and waits until the two nodes take part in the partition.

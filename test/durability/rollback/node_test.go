@@ -11,6 +11,23 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
+// The manager has the marks of the writes, although it loses its power right after them.
+func TestBlockRollbackWithSilentHolderLosesNoWrite(t *testing.T) {
+	f := startFixture(t, harness.Options{})
+	snapshots := f.writeAfterSnapshots(f.rolledBack)
+	f.Reboot(append(f.ListManagers(), f.holder)...)
+	f.RollBackBlocks(f.rolledBack, snapshots[0])
+	f.StartProcesses(append(f.ListManagers(), f.rolledBack, f.lagging)...)
+	f.WaitUntil(stepTimeout, "the restored store is quarantined", func() error {
+		if !bytes.Contains(f.rolledBack.ReadLog(), []byte("but the manager has seen position")) {
+			return errors.New("the manager has refused no store")
+		}
+		return nil
+	})
+	f.StartProcesses(f.holder)
+	f.requireAcknowledgedWrites()
+}
+
 // The holder's restart erases the only high-water mark that shows the rollback, and its slow disk answers a SEAL last.
 func TestRollbackWithRestartedHolderLosesNoWrite(t *testing.T) {
 	f := startFixture(t, harness.Options{DiskFaults: true})

@@ -31,7 +31,7 @@ var _ = registerMutants([]mutant{
 		"if admission.GetCleanStop() != nil {\nsavedLevel = max(savedLevel, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN)\n}\nreturn max(storeLevel, savedLevel)\n",
 	}}},
 	{name: "no-admission-number", test: "TestPrimaryIgnoresProcessBeforeOneThatItHasHeard", testPackage: "manager/leader", edits: []edit{{
-		replicaDoubtPath, "f.admissionNumber = max(f.admissionNumber, message.AdmissionNumber)", "f.admissionNumber = message.AdmissionNumber",
+		replicaDoubtPath, "if message.AdmissionNumber > f.admissionNumber {", "if carriesAdmissionNumber(message.Type) {",
 	}}},
 	{name: "promote-omits-admission-numbers", test: "TestPrimaryIgnoresProcessBeforeOneThatWasSealed", testPackage: "manager/leader", edits: []edit{{
 		"manager/reconfigure/promote.go", " Admissions: rc.listAdmissions(p),", "",

@@ -47,11 +47,13 @@ type ControlMessage struct {
 	Suspicion        *Suspicion        `protobuf:"bytes,6,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
 	AdminRequest     *AdminRequest     `protobuf:"bytes,7,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
 	ProbeResponse    bool              `protobuf:"varint,8,opt,name=probe_response,json=probeResponse,proto3" json:"probe_response,omitempty"`
+	WitnessRequest   *WitnessRequest   `protobuf:"bytes,19,opt,name=witness_request,json=witnessRequest,proto3" json:"witness_request,omitempty"`
 	// Manager to node.
 	HeartbeatResponse *HeartbeatResponse `protobuf:"bytes,9,opt,name=heartbeat_response,json=heartbeatResponse,proto3" json:"heartbeat_response,omitempty"`
 	ReplicaCommands   *ReplicaCommands   `protobuf:"bytes,10,opt,name=replica_commands,json=replicaCommands,proto3" json:"replica_commands,omitempty"`
 	AdminResponse     *Response          `protobuf:"bytes,11,opt,name=admin_response,json=adminResponse,proto3" json:"admin_response,omitempty"`
 	Probe             bool               `protobuf:"varint,12,opt,name=probe,proto3" json:"probe,omitempty"`
+	WitnessResponse   *WitnessResponse   `protobuf:"bytes,20,opt,name=witness_response,json=witnessResponse,proto3" json:"witness_response,omitempty"`
 	// Accompanies a heartbeat_response. Sent alone by a new leader, and when a rack's relay changes.
 	Assignment *Assignment `protobuf:"bytes,13,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Node to node. From cluster version 6 on, a node also answers another's probe with a probe_response.
@@ -180,6 +182,13 @@ func (x *ControlMessage) GetProbeResponse() bool {
 	return false
 }
 
+func (x *ControlMessage) GetWitnessRequest() *WitnessRequest {
+	if x != nil {
+		return x.WitnessRequest
+	}
+	return nil
+}
+
 func (x *ControlMessage) GetHeartbeatResponse() *HeartbeatResponse {
 	if x != nil {
 		return x.HeartbeatResponse
@@ -206,6 +215,13 @@ func (x *ControlMessage) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *ControlMessage) GetWitnessResponse() *WitnessResponse {
+	if x != nil {
+		return x.WitnessResponse
+	}
+	return nil
 }
 
 func (x *ControlMessage) GetAssignment() *Assignment {
@@ -735,8 +751,7 @@ var File_keelson_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x87\n" +
-	"\n" +
+	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\x1a\x1dkeelson/wire/v1/witness.proto\"\x9e\v\n" +
 	"\x0eControlMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -750,12 +765,14 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\x11replica_responses\x18\x05 \x01(\v2!.keelson.wire.v1.ReplicaResponsesR\x10replicaResponses\x128\n" +
 	"\tsuspicion\x18\x06 \x01(\v2\x1a.keelson.wire.v1.SuspicionR\tsuspicion\x12B\n" +
 	"\radmin_request\x18\a \x01(\v2\x1d.keelson.wire.v1.AdminRequestR\fadminRequest\x12%\n" +
-	"\x0eprobe_response\x18\b \x01(\bR\rprobeResponse\x12Q\n" +
+	"\x0eprobe_response\x18\b \x01(\bR\rprobeResponse\x12H\n" +
+	"\x0fwitness_request\x18\x13 \x01(\v2\x1f.keelson.wire.v1.WitnessRequestR\x0ewitnessRequest\x12Q\n" +
 	"\x12heartbeat_response\x18\t \x01(\v2\".keelson.wire.v1.HeartbeatResponseR\x11heartbeatResponse\x12K\n" +
 	"\x10replica_commands\x18\n" +
 	" \x01(\v2 .keelson.wire.v1.ReplicaCommandsR\x0freplicaCommands\x12@\n" +
 	"\x0eadmin_response\x18\v \x01(\v2\x19.keelson.wire.v1.ResponseR\radminResponse\x12\x14\n" +
-	"\x05probe\x18\f \x01(\bR\x05probe\x12;\n" +
+	"\x05probe\x18\f \x01(\bR\x05probe\x12K\n" +
+	"\x10witness_response\x18\x14 \x01(\v2 .keelson.wire.v1.WitnessResponseR\x0fwitnessResponse\x12;\n" +
 	"\n" +
 	"assignment\x18\r \x01(\v2\x1b.keelson.wire.v1.AssignmentR\n" +
 	"assignment\x12E\n" +
@@ -830,15 +847,17 @@ var file_keelson_wire_v1_control_proto_goTypes = []any{
 	(*AdminRequest)(nil),          // 7: keelson.wire.v1.AdminRequest
 	(*Heartbeat)(nil),             // 8: keelson.wire.v1.Heartbeat
 	(*ReplicaResponses)(nil),      // 9: keelson.wire.v1.ReplicaResponses
-	(*HeartbeatResponse)(nil),     // 10: keelson.wire.v1.HeartbeatResponse
-	(*ReplicaCommands)(nil),       // 11: keelson.wire.v1.ReplicaCommands
-	(*Response)(nil),              // 12: keelson.wire.v1.Response
-	(*RoutingRequest)(nil),        // 13: keelson.wire.v1.RoutingRequest
-	(*RoutingUpdate)(nil),         // 14: keelson.wire.v1.RoutingUpdate
-	(*HighWaterMark)(nil),         // 15: keelson.wire.v1.HighWaterMark
-	(*NodeRoute)(nil),             // 16: keelson.wire.v1.NodeRoute
-	(*ClusterTime)(nil),           // 17: keelson.wire.v1.ClusterTime
-	(*Invocation)(nil),            // 18: keelson.wire.v1.Invocation
+	(*WitnessRequest)(nil),        // 10: keelson.wire.v1.WitnessRequest
+	(*HeartbeatResponse)(nil),     // 11: keelson.wire.v1.HeartbeatResponse
+	(*ReplicaCommands)(nil),       // 12: keelson.wire.v1.ReplicaCommands
+	(*Response)(nil),              // 13: keelson.wire.v1.Response
+	(*WitnessResponse)(nil),       // 14: keelson.wire.v1.WitnessResponse
+	(*RoutingRequest)(nil),        // 15: keelson.wire.v1.RoutingRequest
+	(*RoutingUpdate)(nil),         // 16: keelson.wire.v1.RoutingUpdate
+	(*HighWaterMark)(nil),         // 17: keelson.wire.v1.HighWaterMark
+	(*NodeRoute)(nil),             // 18: keelson.wire.v1.NodeRoute
+	(*ClusterTime)(nil),           // 19: keelson.wire.v1.ClusterTime
+	(*Invocation)(nil),            // 20: keelson.wire.v1.Invocation
 }
 var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	1,  // 0: keelson.wire.v1.ControlMessage.manager:type_name -> keelson.wire.v1.ManagerHeader
@@ -846,25 +865,27 @@ var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	9,  // 2: keelson.wire.v1.ControlMessage.replica_responses:type_name -> keelson.wire.v1.ReplicaResponses
 	4,  // 3: keelson.wire.v1.ControlMessage.suspicion:type_name -> keelson.wire.v1.Suspicion
 	7,  // 4: keelson.wire.v1.ControlMessage.admin_request:type_name -> keelson.wire.v1.AdminRequest
-	10, // 5: keelson.wire.v1.ControlMessage.heartbeat_response:type_name -> keelson.wire.v1.HeartbeatResponse
-	11, // 6: keelson.wire.v1.ControlMessage.replica_commands:type_name -> keelson.wire.v1.ReplicaCommands
-	12, // 7: keelson.wire.v1.ControlMessage.admin_response:type_name -> keelson.wire.v1.Response
-	2,  // 8: keelson.wire.v1.ControlMessage.assignment:type_name -> keelson.wire.v1.Assignment
-	3,  // 9: keelson.wire.v1.ControlMessage.peer_heartbeat:type_name -> keelson.wire.v1.PeerHeartbeat
-	5,  // 10: keelson.wire.v1.ControlMessage.high_water_mark_request:type_name -> keelson.wire.v1.HighWaterMarkRequest
-	6,  // 11: keelson.wire.v1.ControlMessage.high_water_mark_response:type_name -> keelson.wire.v1.HighWaterMarkResponse
-	13, // 12: keelson.wire.v1.ControlMessage.routing_request:type_name -> keelson.wire.v1.RoutingRequest
-	14, // 13: keelson.wire.v1.ControlMessage.routing_update:type_name -> keelson.wire.v1.RoutingUpdate
-	15, // 14: keelson.wire.v1.ManagerHeader.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
-	16, // 15: keelson.wire.v1.Assignment.nodes:type_name -> keelson.wire.v1.NodeRoute
-	17, // 16: keelson.wire.v1.PeerHeartbeat.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	15, // 17: keelson.wire.v1.HighWaterMarkResponse.high_water_mark:type_name -> keelson.wire.v1.HighWaterMark
-	18, // 18: keelson.wire.v1.AdminRequest.invocation:type_name -> keelson.wire.v1.Invocation
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 5: keelson.wire.v1.ControlMessage.witness_request:type_name -> keelson.wire.v1.WitnessRequest
+	11, // 6: keelson.wire.v1.ControlMessage.heartbeat_response:type_name -> keelson.wire.v1.HeartbeatResponse
+	12, // 7: keelson.wire.v1.ControlMessage.replica_commands:type_name -> keelson.wire.v1.ReplicaCommands
+	13, // 8: keelson.wire.v1.ControlMessage.admin_response:type_name -> keelson.wire.v1.Response
+	14, // 9: keelson.wire.v1.ControlMessage.witness_response:type_name -> keelson.wire.v1.WitnessResponse
+	2,  // 10: keelson.wire.v1.ControlMessage.assignment:type_name -> keelson.wire.v1.Assignment
+	3,  // 11: keelson.wire.v1.ControlMessage.peer_heartbeat:type_name -> keelson.wire.v1.PeerHeartbeat
+	5,  // 12: keelson.wire.v1.ControlMessage.high_water_mark_request:type_name -> keelson.wire.v1.HighWaterMarkRequest
+	6,  // 13: keelson.wire.v1.ControlMessage.high_water_mark_response:type_name -> keelson.wire.v1.HighWaterMarkResponse
+	15, // 14: keelson.wire.v1.ControlMessage.routing_request:type_name -> keelson.wire.v1.RoutingRequest
+	16, // 15: keelson.wire.v1.ControlMessage.routing_update:type_name -> keelson.wire.v1.RoutingUpdate
+	17, // 16: keelson.wire.v1.ManagerHeader.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
+	18, // 17: keelson.wire.v1.Assignment.nodes:type_name -> keelson.wire.v1.NodeRoute
+	19, // 18: keelson.wire.v1.PeerHeartbeat.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	17, // 19: keelson.wire.v1.HighWaterMarkResponse.high_water_mark:type_name -> keelson.wire.v1.HighWaterMark
+	20, // 20: keelson.wire.v1.AdminRequest.invocation:type_name -> keelson.wire.v1.Invocation
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_control_proto_init() }
@@ -878,6 +899,7 @@ func file_keelson_wire_v1_control_proto_init() {
 	file_keelson_wire_v1_command_proto_init()
 	file_keelson_wire_v1_request_proto_init()
 	file_keelson_wire_v1_routing_proto_init()
+	file_keelson_wire_v1_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

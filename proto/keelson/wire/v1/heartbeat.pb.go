@@ -147,6 +147,8 @@ type Heartbeat struct {
 	Certificate *ServerCertificate `protobuf:"bytes,31,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The nanoseconds for which this process has been in contact with any manager member.
 	ManagerContactDuration int64 `protobuf:"varint,70,opt,name=manager_contact_duration,json=managerContactDuration,proto3" json:"manager_contact_duration,omitempty"`
+	// Whatever the store acknowledges beyond durable_position commits only on every voter or with a WitnessRequest.
+	NeedsWitness bool `protobuf:"varint,23,opt,name=needs_witness,json=needsWitness,proto3" json:"needs_witness,omitempty"`
 	// The nanoseconds of the shortest of the latest WAL syncs, or 0 if there were too few recently.
 	SyncDuration int64 `protobuf:"varint,148,opt,name=sync_duration,json=syncDuration,proto3" json:"sync_duration,omitempty"`
 	// A node of release 0.4.0 sends none.
@@ -474,6 +476,13 @@ func (x *Heartbeat) GetManagerContactDuration() int64 {
 		return x.ManagerContactDuration
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetNeedsWitness() bool {
+	if x != nil {
+		return x.NeedsWitness
+	}
+	return false
 }
 
 func (x *Heartbeat) GetSyncDuration() int64 {
@@ -1597,7 +1606,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xf0\x10\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\x95\x11\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1643,7 +1652,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\fhas_suffixes\x18\x9c\x01 \x01(\bR\vhasSuffixes\x12O\n" +
 	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x12D\n" +
 	"\vcertificate\x18\x1f \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x128\n" +
-	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12$\n" +
+	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12#\n" +
+	"\rneeds_witness\x18\x17 \x01(\bR\fneedsWitness\x12$\n" +
 	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\x120\n" +
 	"\x04load\x18\xa0\x01 \x01(\v2\x1b.keelson.wire.v1.LoadReportR\x04load\x12H\n" +
 	"\x0ffollower_delays\x18\xa1\x01 \x03(\v2\x1e.keelson.wire.v1.FollowerDelayR\x0efollowerDelays\x128\n" +

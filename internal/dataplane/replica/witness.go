@@ -1,0 +1,306 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// A volume that is restored from a snapshot or cloned has no local evidence of that, and could form a second quorum that
+// lacks a committed entry. From cluster version 6 on, an entry or a confirmation round therefore needs every voter, or a
+// quorum and the manager as its witness. docs/internals/witness.md describes the protocol.
+
+const (
+	// A primary waits for its last voters witnessDelayFactor times as long as a quorum usually takes, and at least as long as the
+	// witness does, within these bounds. A fixed delay would add requests exactly when the nodes are busy.
+	witnessDelayFactor               = 3
+	MinWitnessDelay, maxWitnessDelay = 2 * time.Millisecond, 50 * time.Millisecond
+	// witnessRetryDelay follows a request whose committed marks were no quorum.
+	witnessRetryDelay = 50 * time.Millisecond
+)
+
+// Process names the process that the manager has admitted on a store under one number.
+type Process struct {
+	partition.Peer
+	AdmissionNumber uint64
+}
+
+// progress is a log index and a confirmation round of one term.
+type progress struct {
+	index id.Index
+	round uint64
+}
+
+func (p progress) covers(other progress) bool {
+	return p.index >= other.index && p.round >= other.round
+}
+
+func (p *progress) raiseTo(other progress) {
+	p.index, p.round = max(p.index, other.index), max(p.round, other.round)
+}
+
+// memberMarks relates the progress of a member to the high-water mark of its store.
+type memberMarks struct {
+	// reported is what the member's latest process has answered, and position is a durable position that covers it.
+	reported progress
+	position id.Position
+	// requested is reported at the time of the open request, when the member's process had requestedAdmission.
+	requested          progress
+	requestedAdmission uint64
+	// witnessed is the highest progress whose mark the manager has committed.
+	witnessed progress
+}
+
+// lag tracks how long the last voter has been behind a quorum, in the log or in the confirmation rounds.
+type lag struct {
+	// awaited is the quorum's progress at the start of the lag. A voter that lacks it is late from deadline on.
+	awaited  uint64
+	deadline time.Duration
+}
+
+// witnessWait is a primary's wait for the last voters or the witness.
+type witnessWait struct {
+	primary *Primary
+	own     memberMarks
+	// agreed is the progress of a quorum, and requested its value at the open request.
+	agreed, requested  progress
+	indexLag, roundLag lag
+	// deadline is the time from which the primary needs the witness, or 0 without a wait. It does not precede retryTime.
+	deadline, retryTime time.Duration
+	// isQueued is true while WitnessQueue.waits lists the wait.
+	isQueued bool
+}
+
+// WitnessQueue merges the waits of a Host into one request at a time.
+type WitnessQueue struct {
+	host *Host
+	// waits can include ended ones. waitCount is the number of the others.
+	waits     []*witnessWait
+	waitCount int
+	// deadline is not later than that of any wait, and 0 without one.
+	deadline time.Duration
+	// requestTime is the time of Environment.RequestWitness until its response, and otherwise 0.
+	requestTime time.Duration
+	// requested holds the waits of the open request.
+	requested []*witnessWait
+	// Moving averages of the time for the witness's answer, and for that of a quorum to an entry and to a round.
+	meanRequestDuration, meanEntryDuration, meanRoundDuration time.Duration
+}
+
+func (q *WitnessQueue) isNeeded() bool {
+	return q.host.environment.GetClusterVersion() >= id.ClusterVersion6
+}
+
+func addDurationSample(mean *time.Duration, duration time.Duration) {
+	*mean += (min(duration, maxWitnessDelay) - *mean) / 16
+}
+
+// updateLag starts a new lag once every voter has ended the previous one. Other progress keeps the deadline, so that a voter
+// that is down or always behind causes no further delay.
+func (q *WitnessQueue) updateLag(l *lag, agreed, unanimous uint64, meanQuorumDuration time.Duration) {
+	if unanimous >= l.awaited {
+		delay := min(max(witnessDelayFactor*meanQuorumDuration, q.meanRequestDuration, MinWitnessDelay), maxWitnessDelay)
+		l.awaited, l.deadline = agreed, q.host.now+delay
+	}
+}
+
+// limitIndex takes the index that a quorum holds, and returns the highest one that may commit.
+func (w *witnessWait) limitIndex(agreed id.Index) id.Index {
+	p := w.primary
+	r, q := p.replica, &p.host.Witness
+	if !q.isNeeded() {
+		return agreed
+	}
+	// The primary answers nothing before its own sync, so the witness cannot shorten that wait.
+	answerable := min(agreed, r.durableIndex)
+	if answerable < p.changeIndex {
+		answerable = 0
+	} else if answerable > w.agreed.index && answerable == r.log.GetLastIndex() && p.state != primaryStarting {
+		addDurationSample(&q.meanEntryDuration, p.host.now-r.log.GetAppendTime())
+	}
+	w.agreed.index = answerable
+	unanimous := findUnanimous(&p.members, r.durableIndex, getMatch)
+	q.updateLag(&w.indexLag, uint64(answerable), uint64(unanimous), q.meanEntryDuration)
+	return max(unanimous, min(agreed, findAgreed(&p.members, p.members.quorum, w.own.witnessed.index, getWitnessedIndex)))
+}
+
+// limitRound takes the round that a quorum has confirmed, and returns the highest one whose reads may complete.
+func (w *witnessWait) limitRound(agreed uint64) uint64 {
+	p := w.primary
+	c, q := &p.confirmation, &p.host.Witness
+	if !q.isNeeded() {
+		return agreed
+	}
+	if agreed > w.agreed.round && agreed == c.round {
+		addDurationSample(&q.meanRoundDuration, p.host.now-c.roundTime)
+	}
+	w.agreed.round = agreed
+	unanimous := findUnanimous(&p.members, c.round, getConfirmedRound)
+	q.updateLag(&w.roundLag, agreed, unanimous, q.meanRoundDuration)
+	return max(unanimous, findAgreed(&p.members, p.members.quorum, w.own.witnessed.round, getWitnessedRound))
+}
+
+func getWitnessedIndex(f *follower) id.Index { return f.marks.witnessed.index }
+
+func getWitnessedRound(f *follower) uint64 { return f.marks.witnessed.round }
+
+// getCompleted returns the progress for which no request waits.
+func (w *witnessWait) getCompleted() progress {
+	completed := progress{w.primary.replica.commit, math.MaxUint64}
+	if reads := w.primary.confirmation.reads; len(reads) > 0 {
+		completed.round = reads[0].round - 1
+	}
+	return completed
+}
+
+// updateWait follows each use of limitIndex or limitRound.
+func (w *witnessWait) updateWait() {
+	completed := w.getCompleted()
+	switch {
+	case completed.covers(w.agreed) || w.primary.state == primaryStopped:
+		w.endWait()
+	case completed.round >= w.agreed.round:
+		w.setDeadline(w.indexLag.deadline)
+	case completed.index >= w.agreed.index:
+		w.setDeadline(w.roundLag.deadline)
+	default:
+		w.setDeadline(min(w.indexLag.deadline, w.roundLag.deadline))
+	}
+}
+
+func (w *witnessWait) setDeadline(deadline time.Duration) {
+	queue := &w.primary.host.Witness
+	if w.deadline == 0 {
+		queue.waitCount++
+	}
+	w.deadline = max(deadline, w.retryTime)
+	if !w.isQueued {
+		w.isQueued = true
+		queue.waits = append(queue.waits, w)
+	}
+	queue.lowerDeadline(w.deadline)
+}
+
+func (w *witnessWait) endWait() {
+	if w.deadline != 0 {
+		w.deadline = 0
+		w.primary.host.Witness.waitCount--
+	}
+}
+
+// isManagerLate reports whether a request that the manager has not answered explains a stall. Another primary would need the
+// same answer.
+func (w *witnessWait) isManagerLate() bool {
+	h := w.primary.host
+	return w.deadline != 0 && h.Witness.requestTime != 0 && h.now-h.Witness.requestTime > stallTimeout/2
+}
+
+func (q *WitnessQueue) lowerDeadline(deadline time.Duration) {
+	if q.deadline == 0 || deadline < q.deadline {
+		q.deadline = deadline
+	}
+}
+
+// getDeadline returns the time at which flushWaits has work, or 0.
+func (q *WitnessQueue) getDeadline() time.Duration {
+	if q.requestTime != 0 || q.waitCount == 0 {
+		return 0
+	}
+	return q.deadline
+}
+
+// removeEndedWaits also makes q.deadline exact.
+func (q *WitnessQueue) removeEndedWaits() {
+	q.deadline = 0
+	q.waits = slices.DeleteFunc(q.waits, func(w *witnessWait) bool {
+		if w.isQueued = w.deadline != 0; w.isQueued {
+			q.lowerDeadline(w.deadline)
+		}
+		return !w.isQueued
+	})
+}
+
+func (q *WitnessQueue) flushWaits() {
+	h := q.host
+	if q.requestTime != 0 || q.deadline == 0 || q.waitCount > 0 && h.now < q.deadline {
+		return
+	}
+	if q.removeEndedWaits(); q.deadline != 0 && h.now >= q.deadline {
+		q.requestTime = h.now
+		h.environment.RequestWitness()
+	}
+}
+
+// CollectMarks raises marks to the positions that the waiting primaries need. It follows each Environment.RequestWitness once.
+func (q *WitnessQueue) CollectMarks(marks map[Process]id.Position) {
+	h := q.host
+	q.removeEndedWaits()
+	q.requested = append(q.requested, q.waits...)
+	for _, w := range q.requested {
+		p := w.primary
+		w.requested = w.agreed
+		w.own.reported, w.own.position = progress{p.replica.durableIndex, p.confirmation.round}, h.durable
+		w.own.addMark(marks, Process{q.getOwnPeer(), h.admissionNumber})
+		for _, f := range p.members.followers {
+			f.marks.addMark(marks, Process{f.Peer, f.admissionNumber})
+		}
+	}
+}
+
+func (q *WitnessQueue) getOwnPeer() partition.Peer {
+	return partition.Peer{Node: q.host.config.Node, Store: q.host.config.StoreID}
+}
+
+func (m *memberMarks) addMark(marks map[Process]id.Position, process Process) {
+	if !m.witnessed.covers(m.reported) {
+		m.requested, m.requestedAdmission = m.reported, process.AdmissionNumber
+		marks[process] = max(marks[process], m.position)
+	}
+}
+
+// HandleResponse reports that the manager has committed the marks of CollectMarks, except those of refused.
+func (q *WitnessQueue) HandleResponse(refused []Process) {
+	addDurationSample(&q.meanRequestDuration, q.host.now-q.requestTime)
+	for _, w := range q.requested {
+		if w.primary.state != primaryStopped {
+			w.handleResponse(refused)
+		}
+	}
+	clear(q.requested)
+	q.requested, q.requestTime = q.requested[:0], 0
+}
+
+func (m *memberMarks) finishRequest(peer partition.Peer, refused []Process) {
+	if !slices.Contains(refused, Process{peer, m.requestedAdmission}) {
+		m.witnessed.raiseTo(m.requested)
+	}
+	m.requested = progress{}
+}
+
+func (w *witnessWait) handleResponse(refused []Process) {
+	p := w.primary
+	w.own.finishRequest(p.host.Witness.getOwnPeer(), refused)
+	for _, f := range p.members.followers {
+		f.marks.finishRequest(f.Peer, refused)
+	}
+	p.advanceCommit()
+	p.confirmation.completeReads()
+	if w.deadline == 0 || w.getCompleted().covers(w.requested) {
+		return
+	}
+	// A voter has restarted since it answered, so its present process must answer again.
+	w.retryTime = p.host.now + witnessRetryDelay
+	w.updateWait()
+	for _, f := range p.members.followers {
+		if f.marks.witnessed.index < min(f.match, w.requested.index) {
+			f.sendIndexes(true)
+		}
+		f.confirmedRound = min(f.confirmedRound, f.marks.witnessed.round)
+	}
+	if len(p.confirmation.reads) > 0 {
+		p.confirmation.sendRound()
+	}
+}

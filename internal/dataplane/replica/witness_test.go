@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+// startWitnessCluster returns a cluster whose primary has last committed with all voters.
+func startWitnessCluster(t *testing.T) (c *testCluster, primary *testNode) {
+	c = newTestCluster(t)
+	c.hasManualWitness, primary = true, c.nodes[0]
+	primary.witnessRequestCount = 0
+	return c, primary
+}
+
+func (n *testNode) collectMarks() map[Process]id.Position {
+	marks := map[Process]id.Position{}
+	n.host.Witness.CollectMarks(marks)
+	return marks
+}
+
+func (n *testNode) answerWitnessRequest(refused ...Process) {
+	n.host.Witness.HandleResponse(refused)
+	n.cluster.runUntilIdle()
+}
+
+func (n *testNode) getProcess() Process {
+	return Process{partition.GetAddress(n.member).Peer, n.host.admissionNumber}
+}
+
+func TestAllVotersNeedNoWitness(t *testing.T) {
+	c, primary := startWitnessCluster(t)
+	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
+	c.requireOutcome(c.confirmRead(0), outcomeSucceeded)
+	c.advanceTime(time.Second)
+	testutil.RequireValue(t, "the number of requests", primary.witnessRequestCount, 0)
+}
+
+func TestWitnessCoversOnlyWhatPrecedesItsRequest(t *testing.T) {
+	c, primary := startWitnessCluster(t)
+	c.nodes[2].isCutOff = true
+	write, read := c.putValue(0, "a", "1"), c.confirmRead(0)
+	testutil.RequireValue(t, "the number of requests before the delay", primary.witnessRequestCount, 0)
+	c.advanceTime(MinWitnessDelay)
+	marks := primary.collectMarks()
+	for _, n := range c.nodes[:2] {
+		testutil.RequireValue(t, "the mark", marks[n.getProcess()], id.Position(n.syncCount))
+	}
+	laterWrite, laterRead := c.putValue(0, "a", "2"), c.confirmRead(0)
+	c.requireOutcome(write, outcomePending)
+	c.requireOutcome(read, outcomePending)
+	primary.answerWitnessRequest()
+	c.requireOutcome(write, outcomeSucceeded)
+	c.requireOutcome(read, outcomeSucceeded)
+	c.requireOutcome(laterWrite, outcomePending)
+	c.requireOutcome(laterRead, outcomePending)
+	testutil.RequireValue(t, "the number of requests without a second delay", primary.witnessRequestCount, 2)
+}
+
+func TestRefusedMarkCountsInNoQuorum(t *testing.T) {
+	for refusedIndex := range 2 {
+		c, primary := startWitnessCluster(t)
+		c.nodes[2].isCutOff = true
+		write, read := c.putValue(0, "a", "1"), c.confirmRead(0)
+		c.advanceTime(MinWitnessDelay)
+		primary.collectMarks()
+		primary.answerWitnessRequest(c.nodes[refusedIndex].getProcess())
+		c.requireOutcome(write, outcomePending)
+		c.requireOutcome(read, outcomePending)
+		testutil.RequireValue(t, "the number of requests before the retry", primary.witnessRequestCount, 1)
+		c.advanceTime(witnessRetryDelay)
+		primary.collectMarks()
+		primary.answerWitnessRequest()
+		c.requireOutcome(write, outcomeSucceeded)
+		c.requireOutcome(read, outcomeSucceeded)
+	}
+}
+
+// The position of one process says nothing about the directory of the next.
+func TestMarkOfEarlierProcessIsNotAttributedToLaterOne(t *testing.T) {
+	c, primary := startWitnessCluster(t)
+	c.nodes[2].isCutOff = true
+	write := c.putValue(0, "a", "1")
+	c.nodes[1].host.SetAdmissionNumber(1)
+	c.confirmRead(0)
+	c.advanceTime(MinWitnessDelay)
+	testutil.RequireValue(t, "the mark of the later process", primary.collectMarks()[c.nodes[1].getProcess()], 0)
+	primary.answerWitnessRequest()
+	c.requireOutcome(write, outcomePending)
+}

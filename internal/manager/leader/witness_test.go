@@ -1,0 +1,79 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/manager/nodes"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// startWitnessCluster returns a cluster whose nodes have reported their activation.
+func startWitnessCluster(t *testing.T, nodeCount int) *fakeCluster {
+	c := startCluster(t, nodeCount, 15, 1, view.Options{})
+	for _, n := range c.nodes {
+		n.heartbeat.ActivatedIncarnations = []uint64{n.heartbeat.Incarnation}
+	}
+	c.runFor(2 * time.Second)
+	return c
+}
+
+func (n *fakeNode) makeWitnessMark(position uint64) *wire.WitnessMark {
+	h := n.heartbeat
+	return &wire.WitnessMark{NodeId: h.NodeId, StoreId: h.StoreId, AdmissionNumber: h.AdmissionNumber, Position: position}
+}
+
+// A deposed Leader commits nothing, and may not know the latest admissions.
+func TestWitnessAnswersOnlyAfterCommit(t *testing.T) {
+	for _, position := range []uint64{0, 100} {
+		c := startWitnessCluster(t, 3)
+		n, superseded := c.nodes[0], c.nodes[1].makeWitnessMark(position)
+		superseded.AdmissionNumber--
+		var response *wire.WitnessResponse
+		request := &wire.WitnessRequest{Marks: []*wire.WitnessMark{n.makeWitnessMark(position), superseded, {NodeId: 1}}}
+		c.leader.HandleWitnessRequest(c.now, n.getID(), request, func(r *wire.WitnessResponse) { response = r })
+		c.leader.Flush(c.now)
+		testutil.RequireValue(t, "the response before the commit", response, nil)
+		c.runUntil(time.Second, "the request is answered", func() bool { return response != nil })
+		testutil.RequireValue(t, "the number of refused marks", len(response.RefusedMarks), 2)
+		testutil.RequireValue(t, "the committed mark", c.state.GetNodeRecord(n.getID()).HighWaterMark, position)
+		testutil.RequireValue(t, "the mark of the refused process", c.state.GetNodeRecord(c.nodes[1].getID()).HighWaterMark, 0)
+	}
+}
+
+// Every node asks as often as it may, with new marks of eight stores.
+func TestWitnessWorkIsBoundedAtFullSize(t *testing.T) {
+	const nodeCount, markCount, duration = 560, 8, 2 * time.Second
+	c := startWitnessCluster(t, nodeCount)
+	sendTimes := make([]time.Duration, nodeCount)
+	var requestCount, byteCount int
+	var longestRound time.Duration
+	firstSequence := c.state.Sequence
+	for end := c.now + duration; c.now < end; c.now += messageDuration {
+		for index, n := range c.nodes {
+			if start := c.now; sendTimes[index] <= start {
+				sendTimes[index] = end
+				requestCount++
+				request := &wire.WitnessRequest{}
+				for offset := range markCount {
+					request.Marks = append(request.Marks, c.nodes[(index+offset)%nodeCount].makeWitnessMark(uint64(start)))
+				}
+				c.leader.HandleWitnessRequest(start, n.getID(), request, func(response *wire.WitnessResponse) {
+					sendTimes[index] = c.now + time.Duration(response.Delay)
+					longestRound = max(longestRound, sendTimes[index]-start)
+				})
+			}
+		}
+		for c.leader.Flush(c.now); len(c.proposals) > 0; c.proposals = c.proposals[1:] {
+			byteCount += len(c.proposals[0])
+			testutil.RequireNoError(t, c.state.Apply(c.proposals[0]))
+		}
+	}
+	commitCount := int(c.state.Sequence - firstSequence)
+	t.Logf("%v had %d requests and %d commits of %d bytes; a node's round took up to %v", duration, requestCount, commitCount, byteCount, longestRound)
+	if requestCount > int(duration/nodes.WitnessRequestInterval)+2*nodeCount || commitCount > 500 || longestRound > 2*nodeCount*nodes.WitnessRequestInterval {
+		t.Error("expected one request in each interval, at most 500 commits, and a round of at most two intervals for each node")
+	}
+}

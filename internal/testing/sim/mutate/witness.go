@@ -1,0 +1,40 @@
+package main
+
+const replicaWitnessPath, managerWitnessPath = "dataplane/replica/witness.go", "manager/nodes/witness.go"
+
+// The rules of the witness.
+var _ = registerMutants([]mutant{
+	{name: "no-witness", focus: "rollback", edits: []edit{{
+		replicaWitnessPath, "return q.host.environment.GetClusterVersion() >= id.ClusterVersion6", "return false",
+	}}},
+	{name: "witness-omits-secondary", test: "TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent", edits: []edit{{
+		"dataplane/replica/follower.go", "f.marks.position = max(f.marks.position, id.Position(message.DurablePosition))", "",
+	}}},
+	{name: "witness-omits-primary", test: "TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent", edits: []edit{{
+		replicaWitnessPath, "p.confirmation.round}, h.durable", "p.confirmation.round}, 0",
+	}}},
+	{name: "witness-commits-no-mark", test: "TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent", edits: []edit{{
+		managerWitnessPath, "wt.raisedNodes = append(wt.raisedNodes, n)", "",
+	}}},
+	{name: "witness-accepts-superseded-process", test: "TestOriginalOfAdmittedCloneAcknowledgesNoWrite", edits: []edit{{
+		managerWitnessPath, " && r.AdmissionNumber == mark.AdmissionNumber", "",
+	}}},
+	{name: "witness-accepts-unreported-process", test: "TestWitnessRefusesProcessWhoseActivationIsUnreported", edits: []edit{{
+		managerWitnessPath, "n.FindHistory(r.StoreId).GetIncarnation() == r.Incarnation", "true",
+	}}},
+	{name: "reads-without-witness", test: "TestOriginalOfAdmittedCloneAcknowledgesNoWrite", edits: []edit{{
+		replicaWitnessPath, "w.agreed.round = agreed\n", "if true {\nreturn agreed\n}\n",
+	}}},
+	{name: "refused-voter-is-not-asked-again", test: "TestWriteCommitsAfterRestartOfVoterThatHasAcknowledgedIt", edits: []edit{{
+		replicaWitnessPath, "f.sendIndexes(true)", "",
+	}}},
+	{name: "late-manager-replaces-primary", test: "TestQuorumWithoutLastVoterWaitsForManager", edits: []edit{{
+		"dataplane/replica/primary.go", " && !p.witness.isManagerLate()", "",
+	}}},
+	{name: "restored-manager-trusts-marks", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
+		"manager/nodes/heartbeat.go", "rg.term.Options.HasCompleteMarks && !n.Record.Down", "true",
+	}}},
+	{name: "mark-is-complete-before-version-6", test: "TestRollbackOfWriteFromBeforeFinalizationWaitsForHolder", edits: []edit{{
+		"manager/nodes/store_history.go", "n.HasCompleteMark || heartbeat.NeedsWitness", "true",
+	}}},
+})
