@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -494,6 +495,21 @@ func TestBurstDoesNotExhaustDiskThatFilledWhileIdle(t *testing.T) {
 	outcome := c.putValue(0, "a", "")
 	c.advanceTime(2 * time.Second)
 	c.requireOutcome(outcome, outcomeSucceeded)
+}
+
+func TestDeleteReachesOnlyFullVoter(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
+	c.nodes[2].diskState = partition.DiskFull
+	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
+	c.requireOutcome(c.putValue(0, "c", "1"), outcomeSucceeded)
+	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
+	c.advanceTime(time.Minute)
+	var violation error
+	if _, found := c.nodes[2].store.GetRows(testPartition).Get(makeKey("a")); found {
+		violation = errors.New("the full voter still has the item one minute after its deletion")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestFullLaggingVoterRefusesPromotion(t *testing.T) {
