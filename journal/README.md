@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Failure detection](failure-detection.md)
 - [The stall after a crash, with an AIO context](crash-detection-with-aio.md)
 - [The latency of a planned restart](planned-restarts.md)
+- [The exceptions to a primary within 30 s](failover-gaps.md)
 - [Healing: when to change a configuration, and how it is tested](healing.md)
 
 ## Old, copied and damaged disks
@@ -21,7 +22,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Judging a restart by local evidence](restart-evidence.md)
 - [Rollbacks that no high-water mark shows](replicas-in-doubt.md), revised in [restart-evidence.md](restart-evidence.md)
 - [Rollbacks and copies that no protocol can detect](undetectable-rollbacks.md)
-- [A witness for each commit](witness.md), modelled and not built
+- [A witness for each commit](witness.md)
 - [A manager that is rolled back](manager-rollback.md)
 - [An unreadable range stays in its run](unreadable-ranges.md)
 - [Verdicts about directories](directory-verdicts.md)
@@ -42,11 +43,14 @@ Each file records one design decision: the problem, the options with their numbe
 - [Splits in the manager, the routing and the client](split-manager.md)
 - [Admin calls carry a horizon](admin-call-horizon.md)
 - [Operator mistakes that stopped a cluster](operator-mistakes.md)
+- [Which voters work](working-voters.md)
+- [Half-broken machines and the witness on 50 machines](half-broken-machines-at-scale.md)
 - [One list of problems, and the busiest keys](problems-and-traffic.md)
 
 ## Placement and repair
 
 - [Peers measure which node is slow](late-acknowledgements.md)
+- [Every copy needs room and progress](copy-progress.md)
 - [Copies of every run's stored blocks](slices-in-copies.md)
 - [Placement in cells, and balancing from above the mean to below it](placement.md)
 - [Zones](zones.md)

@@ -10,6 +10,8 @@ The rest then stayed undelivered while the sink ran at its full rate. 0.5.0 did 
 **That alone failed.** A shard remembered only its last 1,024 cancelled tasks, and the retries displaced those that were about to be answered: 12,468 effects stayed undelivered.
 It now remembers 8,192 deliveries. While 64 of a sink are unanswered, its retries wait, for 30 s to 8 minutes, or until a delivery succeeds in time.
 
+The finder's 20,000 effects then ended after 210 s and 31,374 inserts, where the sink needs 120 s.
+
 **Cost.** After an outage in which a sink's handlers never return, its retries can wait for as long again, unless a new effect succeeds or the worker restarts.
 
 **Not built:** a window for a sink's retries, as messages have. Deliveries that hang would then hold the permits of all retries of that sink.
