@@ -21,3 +21,9 @@ and to replace the CA, as release 0.5.0 requires for every removal.
 **Cost.** With TLS, about 30 bytes a node in the store list, and a new list at each renewal of a certificate.
 
 **Tests.** `TestKeyOfRemovedNodeIsRefusedAfterEarlyRejoin`, `TestKeyOfNodeMissingSinceRebuildIsRefused`, `TestRemovalOfNodeWithUnknownKeySaysThatItStaysValid`.
+
+## A regression
+
+An independent test of this fix removed one of two nodes with the same certificate, and later rebuilt the manager without the other. That node was not registered when the first list was built,
+so the shared key was refused, and the node exited at its return as a removed one. Each unremoved entry of the list now counts as a user of its key
+(`TestRebuildRefusesNoKeyThatMissingNodeSharesWithRemovedOne`).

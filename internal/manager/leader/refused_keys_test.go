@@ -101,6 +101,25 @@ func TestKeyOfNodeMissingSinceRebuildIsRefused(t *testing.T) {
 	c.requireRefusedKeys("after the removal", 1)
 }
 
+func TestRebuildRefusesNoKeyThatMissingNodeSharesWithRemovedOne(t *testing.T) {
+	c := startCluster(t, 5, 4, 1, view.Options{})
+	c.removeNodeWithCertificate()
+	missing, members := c.nodes[2], []*wire.ServerCertificate{makeCertificate(9, 9)}
+	missing.heartbeat.Certificate = makeCertificate(1, 1)
+	c.runFor(2 * time.Second)
+	c.leader.SetMemberCertificates(members)
+	c.requireRefusedKeys("before the rebuild")
+	c.killNodes(missing)
+	c.rebuildManager(1)
+	c.leader.SetMemberCertificates(members)
+	c.continueWithout(missing)
+	c.requireRefusedKeys("after the rebuild")
+	c.runFor(time.Minute)
+	c.requireRefusedKeys("after the replacement of its replicas")
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: missing.heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
+	c.requireRefusedKeys("after the removal of both nodes", 1)
+}
+
 func TestRemovalOfNodeWithUnknownKeySaysThatItStaysValid(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, view.Options{})
 	c.leader.SetMemberCertificates([]*wire.ServerCertificate{makeCertificate(9, 9)})

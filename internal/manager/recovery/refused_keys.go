@@ -62,7 +62,8 @@ func (pb *Publisher) listRefusedKeys(certificates []*wire.NodeCertificate, previ
 		used = append(used, &wire.NodeCertificate{Certificate: certificate})
 	}
 	for _, n := range pb.nodes.All {
-		if n.IsRegistered() || !n.Record.Removed && len(n.Partitions) > 0 {
+		// A node that has been missing since a manager rebuild is not registered, and has its certificate only in the list.
+		if current[n.ID] != nil || n.IsRegistered() || !n.Record.Removed && len(n.Partitions) > 0 {
 			used = append(used, &wire.NodeCertificate{NodeId: uint64(n.ID), Certificate: current[n.ID]})
 		}
 	}
