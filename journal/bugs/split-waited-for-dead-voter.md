@@ -8,3 +8,9 @@
 A timeout on the manager's own `findObstacle` would miss a voter that only the primary cannot reach.
 
 **Test.** `TestVoterThatFailsDuringPreparationEndsIt`.
+
+## A regression
+
+An independent test of this fix limited one voter's link to 20 Mbit/s, and split a partition with 80 MB of own records beside small puts. The staging is paced by the quorum, so that voter lagged by over
+2,000 entries, and each preparation was cancelled after 11 s. A lag now counts only while the slowest voter acknowledges nothing new (`TestLaggingVoterEndsPreparationOnlyWithoutProgress`).
+Pacing the staging by the slowest voter would also work, but needs the followers' state in the staging.

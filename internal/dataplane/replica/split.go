@@ -19,8 +19,9 @@ import (
 const (
 	// preparationTimeout ends a preparation for which the manager has stopped asking.
 	preparationTimeout = time.Minute
-	// voterTimeout ends a preparation during which some voter has been unfit for that long.
+	// voterTimeout ends a preparation during which some voter has been unfit for that long, unless it only lags and makes progress.
 	voterTimeout = 5 * time.Second
+	lagRefusal   = "a voter is not caught up"
 	// drainTimeout, plus the allowances for a slow disk and a distant voter, ends a term whose voters do not all take its last entry.
 	drainTimeout, maxDistanceAllowance = 200 * time.Millisecond, time.Second
 	// maxMirroredBytes is the size above which the staged copies of a batch take an entry of their own.
@@ -39,9 +40,11 @@ type splitter struct {
 	stagedTime, replicationDelay time.Duration
 	// deadline is the timeout of the preparation or of the drain.
 	deadline time.Duration
-	// voterDeadline is voterTimeout after the last command that found all voters fit.
+	// voterDeadline is voterTimeout after the last command that found all voters fit, or found progress of the slowest.
 	voterDeadline time.Duration
-	copies        partition.Batch
+	// slowestIndex is the result of getSlowestIndex at the last command.
+	slowestIndex id.Index
+	copies       partition.Batch
 }
 
 // handleCommand takes PREPARE_SPLIT or SPLIT for this term.
@@ -52,13 +55,17 @@ func (s *splitter) handleCommand(command *wire.ReplicaCommand) {
 		p.respondReady()
 		return
 	}
-	refusal := s.findPartitionRefusal()
+	refusal, previousIndex := s.findPartitionRefusal(), s.slowestIndex
+	s.slowestIndex = s.getSlowestIndex()
 	switch voterRefusal := s.findVoterRefusal(); {
 	case refusal != "":
 	case voterRefusal == "":
 		s.voterDeadline = p.host.now + voterTimeout
 	case !isPreparation || s.staging == nil:
 		refusal = voterRefusal
+	case voterRefusal == lagRefusal && s.slowestIndex > previousIndex:
+		// The staging does not wait for the slowest voter, so it can cause the lag.
+		s.voterDeadline = p.host.now + voterTimeout
 	case p.host.now >= s.voterDeadline:
 		refusal = voterRefusal
 		s.cancelPreparation()
@@ -105,10 +112,22 @@ func (s *splitter) findVoterRefusal() string {
 		case f.isDamaged:
 			return "a voter is damaged"
 		case !f.isCaughtUp() || s.primary.host.hasExceededStallTimeout(f.waitStart):
-			return "a voter is not caught up"
+			return lagRefusal
 		}
 	}
 	return ""
+}
+
+// getSlowestIndex returns the highest index that all followers hold with complete data, or 0 if one is in doubt.
+func (s *splitter) getSlowestIndex() id.Index {
+	index := s.primary.replica.log.GetLastIndex()
+	for _, f := range s.primary.members.followers {
+		if f.isInDoubt {
+			return 0
+		}
+		index = min(index, f.consistentMatch)
+	}
+	return index
 }
 
 func (s *splitter) sendRefusal(refusal string) {
