@@ -31,10 +31,10 @@ quorums, and probes only a link that has been idle for 5 s. A heartbeat has no n
 - **The silence freezes while the peer is down.** Resetting it would let a rolling restart take a cut link for repaired for 8 s after each restart.
   Letting it grow would accuse every node that returns.
 - **A reported peer stays monitored** after its replicas have left. Otherwise it would become the best target for copies again.
-- **Which end of a link is at fault?** That with more cut links. At a tie the partition keeps its primary, because the other end is the one that lacks entries.
+- **Which end of a link is at fault?** That outside the largest connected set of the partition's voters, or else that with more cut links. At a tie the partition keeps its primary, because the other end is the one that lacks entries.
   A question about a quorum considers only the links among the voters that stay, so either end of a cut link may restart, and the third voter may not.
-- **Cut off means more cut links than most other ends.** "More than half of its peers" was the first idea. In an even split that is every node, and all would
-  fail `/readyz` at once.
+- **Cut off means outside the quorums.** "More than half of its peers" was the first idea. In an even split that is every node, and all would
+  fail `/readyz` at once. "More cut links than most other ends" was the second, and [blamed the smaller side](bugs/serving-side-declared-cut-off.md).
 - **A full disk fails no `/readyz`,** because all disks tend to fill together and still serve reads. For the same reason a partition that already refuses writes
   blocks an upgrade only for its reads.
 - **A name server that does not answer accuses no node.** It would fail every dial at once, while the open connections work.

@@ -29,6 +29,8 @@ func (l *raftLog) isStalled() bool {
 func (m *Member) monitorPeers() {
 	// A follower of an earlier release sends nothing to another follower.
 	monitorsLinks := m.GetClusterVersion() >= id.ClusterVersion6
+	// Only voters get the followers' messages, so silence is no evidence for a learner.
+	isVoter := findSlot(m.membership, m.config.Address).GetVoter()
 	m.peers.silentAddresses = nil
 	for _, slot := range m.membership.Slots {
 		if slot.Address == m.config.Address {
@@ -41,7 +43,9 @@ func (m *Member) monitorPeers() {
 		if !monitorsLinks || !slot.Voter {
 			continue
 		}
-		if other.silentTickCount++; other.silentTickCount >= silenceTickCount {
+		if other.silentTickCount++; !isVoter {
+			other.silentTickCount = 0
+		} else if other.silentTickCount >= silenceTickCount {
 			m.peers.silentAddresses = append(m.peers.silentAddresses, slot.Address)
 		}
 		if m.tickCount%greetingTickCount == 0 && m.leaderTerm == 0 && slot.MemberId != m.raft.BasicStatus().Lead {

@@ -74,3 +74,20 @@ func TestThrottledFollowerReplacesHungLeader(t *testing.T) {
 		return c.findLeader() != nil
 	})
 }
+
+func TestLearnerReportsNoCutLink(t *testing.T) {
+	c := startCluster(t, 3)
+	follower := c.listFollowers()[0]
+	learner := c.addProcess("added:1", []string{"added:1", follower.address})
+	c.runFor(time.Second)
+	if err := c.repeatCall(func(m *Member) error { return m.AddMember(learner.address) }); err != nil {
+		t.Fatal(err)
+	}
+	leader := c.findLeader().member
+	c.runUntil(10*time.Second, "the learner's ID", func() bool { return findSlot(leader.membership, learner.address).MemberId != 0 })
+	// The leader proposes no promotion, as for a learner that lags.
+	leader.proposedChangeTime = c.now + time.Minute
+	c.runFor(15 * time.Second)
+	c.requireProblem("does not vote")
+	testutil.RequireValue(t, "the follower's fault", leader.explainFault(findSlot(leader.membership, follower.address)), "")
+}

@@ -205,3 +205,77 @@ func TestNodeThatRefusesConnectionsLosesItsPrimaries(t *testing.T) {
 		t.Error("node-3 has no primary after its repair")
 	}
 }
+
+// cutGroups drops the messages between each node of first, which reports that, and each of second.
+func (c *fakeCluster) cutGroups(first, second []*fakeNode, duration time.Duration) {
+	for _, n := range first {
+		n.cutPeers, n.heartbeat.LinkFaults = second, nil
+		for _, peer := range second {
+			n.heartbeat.LinkFaults = append(n.heartbeat.LinkFaults, &wire.LinkFault{NodeId: peer.heartbeat.NodeId, Duration: int64(duration)})
+		}
+	}
+	c.runFor(3 * time.Second)
+}
+
+func (c *fakeCluster) requireCutOffNodes(expected ...*fakeNode) {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		if reason := n.response.CutOffReason; (reason != "") != slices.Contains(expected, n) {
+			c.t.Errorf("the cut_off_reason of %s is %q", n.heartbeat.Name, reason)
+		}
+	}
+}
+
+func TestLargerSideWithoutQuorumsIsCutOff(t *testing.T) {
+	c := startCluster(t, 9, 9, 45, view.Options{})
+	for index, n := range c.nodes {
+		n.heartbeat.Zone = []string{"x", "y", "z"}[min(index/2, 2)]
+	}
+	c.runUntilIdle()
+	serving, isolated := c.nodes[:4], c.nodes[4:]
+	c.cutGroups(isolated, serving, liveness.LinkTimeout)
+	c.requireCutOffNodes(isolated...)
+	c.cutGroups(isolated, serving, time.Hour)
+	c.runUntil(10*time.Minute, "full redundancy", func() bool { return c.getStatus().PartitionsUnderReplicated == 0 })
+	c.runFor(time.Minute)
+	c.requireCutOffNodes(isolated...)
+}
+
+func TestEachPartitionCountsItsConnectedQuorumInEvenSplit(t *testing.T) {
+	c := startCluster(t, 6, 6, 60, view.Options{})
+	c.assignZones(2)
+	c.cutGroups(c.nodes[:3], c.nodes[3:], liveness.LinkTimeout)
+	c.requireCutOffNodes()
+	for index := range 60 {
+		if count := c.leader.nodes.CountWorking(c.getPartition(index)); count != 2 {
+			t.Fatalf("partition %d has %d working voters, expected 2", index, count)
+		}
+	}
+}
+
+func TestUnrelatedCutLinkCostsNoSpread(t *testing.T) {
+	c := startCluster(t, 7, 3, 36, view.Options{})
+	c.cutLinks(c.nodes[0], liveness.LinkTimeout, c.nodes[2])
+	c.drainNode(c.nodes[5], false)
+	c.runUntil(4*time.Minute, "the drain ends", func() bool { return len(c.leader.nodes.GetNode(c.nodes[5].getID()).Partitions) == 0 })
+	for index := range 36 {
+		if voters := c.listVoters(index); !slices.Contains(voters, c.nodes[0]) && !slices.Contains(voters, c.nodes[2]) {
+			t.Errorf("partition %d has no voter in the rack of node-2", index)
+		}
+	}
+}
+
+func TestFailureOfMostDialsCutsOffNoNode(t *testing.T) {
+	c := startCluster(t, 6, 3, 12, view.Options{})
+	for _, watcher := range c.nodes {
+		for _, subject := range c.listOthers(watcher) {
+			watcher.heartbeat.LinkFaults = append(watcher.heartbeat.LinkFaults,
+				&wire.LinkFault{NodeId: subject.heartbeat.NodeId, Duration: int64(time.Hour), IsDialFailure: true})
+		}
+	}
+	c.runFor(3 * time.Second)
+	c.requireCutOffNodes()
+	if status := c.getStatus(); status.PartitionsUnderReplicated != 0 {
+		t.Errorf("status is {%v}, expected no under-replicated partition", status)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // minDialFailureReportCount keeps one watcher that cannot dial from accusing its subjects.
 const minDialFailureReportCount = 2
 
+// cutOffUpdateInterval is the delay with which the verdicts follow the partitions' voters while no link changes.
+const cutOffUpdateInterval = time.Second
+
 // linkReports holds what the heartbeats say about one node.
 type linkReports struct {
 	cutLinks []view.CutLink
@@ -20,29 +23,33 @@ type linkReports struct {
 	dialFailureDuration time.Duration
 }
 
-// updateConnectivity derives the Connectivity of all nodes from their latest heartbeats. It takes time for each node and
-// each reported fault, and for the partitions of the nodes whose result has changed.
+// updateConnectivity derives the Connectivity of all nodes from their latest heartbeats.
 func (rg *Registry) updateConnectivity() {
 	reports, reachableCount := rg.collectLinkReports()
+	isRefusing := func(r *linkReports) bool {
+		return r.dialFailureCount >= min(minDialFailureReportCount, reachableCount-1)
+	}
+	refusingCount := 0
+	for _, r := range reports {
+		if isRefusing(r) {
+			refusingCount++
+		}
+	}
+	// If most dials fail, the cause is shared, and no node is a better location for the primaries or the clients' requests.
+	acceptsRefusals := 2*refusingCount <= reachableCount
 	hasChanged := false
 	for _, n := range rg.nodes.All {
-		var next view.Connectivity
+		next := view.Connectivity{IsCutOff: n.Connectivity.IsCutOff}
 		if own := reports[n.ID]; own != nil {
 			next.CutLinks = own.cutLinks
-			next.RefusesConnections = own.dialFailureCount >= min(minDialFailureReportCount, reachableCount-1)
+			next.RefusesConnections = acceptsRefusals && isRefusing(own)
 			next.IsRefusalExpired = next.RefusesConnections && own.dialFailureDuration >= rg.term.Options.ReplaceDelay
 		}
-		betterPeerCount := 0
-		for _, link := range next.CutLinks {
-			peerLinkCount := len(reports[link.Peer].cutLinks)
-			if peerLinkCount < len(next.CutLinks) {
-				betterPeerCount++
-			}
-			next.IsImpaired = next.IsImpaired || peerLinkCount <= len(next.CutLinks)
-		}
-		next.IsCutOff = next.RefusesConnections || 2*betterPeerCount > len(next.CutLinks)
-		next.IsImpaired = next.IsImpaired || next.IsCutOff
 		hasChanged = rg.nodes.SetConnectivity(n, next) || hasChanged
+	}
+	if hasChanged || len(reports) > 0 && rg.term.Now >= rg.cutOffUpdateTime+cutOffUpdateInterval {
+		rg.cutOffUpdateTime = rg.term.Now
+		rg.nodes.UpdateCutOffNodes()
 	}
 	// The partitions' health follows a change only after this tick.
 	for _, n := range rg.nodes.All {

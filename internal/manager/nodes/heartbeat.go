@@ -30,6 +30,8 @@ type Registry struct {
 	// weightTime is that of the latest update of the weights, and peers a buffer for it.
 	weightTime time.Duration
 	peers      []weight.Signals
+	// cutOffUpdateTime is that of the latest call of UpdateCutOffNodes.
+	cutOffUpdateTime time.Duration
 
 	NextHighWaterMarks time.Duration
 	// DownStores is HeartbeatResponse.RequestedMarks.

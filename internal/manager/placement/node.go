@@ -31,6 +31,8 @@ type Node struct {
 	Eligible bool
 	// IsUninspected is true until the node has listed its replicas. A new replica could overwrite an obsolete one.
 	IsUninspected bool
+	// IsImpaired is true if the node is cut off, or has a cut link whose other end has no more of them and is not cut off.
+	IsImpaired bool
 	// OutgoingCount is the number of its replicas that a copy is about to replace.
 	OutgoingCount int
 	// CopyCount is the number of replicas that are being copied to the node.

@@ -116,9 +116,12 @@ func (n *Node) hasRoom(source *Node, usageLimit float64) bool {
 	return n.usageLimit == 0 || n.usage+float64(n.CopyCount+1)*source.EstimateReplicaBytes()/n.capacityBytes <= usageLimit
 }
 
-// measureDrawback rates n as the location of a replica beside those on kept, by spread and then by space.
+// measureDrawback rates n as the location of a replica beside those on kept, by spread, then by links, and then by space.
 func measureDrawback(kept []*Node, n *Node) int {
-	drawback := 2 * MeasureCrowding(kept, n, nil)
+	drawback := 4 * MeasureCrowding(kept, n, nil)
+	if n.IsImpaired {
+		drawback += 2
+	}
 	if n.isShortOfSpace() {
 		drawback++
 	}

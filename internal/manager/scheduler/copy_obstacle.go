@@ -114,8 +114,7 @@ func (rp *Repairer) explainTarget(p *view.Partition, replaced state.Member, n *v
 		return "is draining or stopping"
 	case n.IsFull:
 		return "is full"
-	case n.Connectivity.IsCutOff || n.Connectivity.IsImpaired && rp.isSpreadMove(p, replaced) ||
-		rp.nodes.IsCutFromKeptVoter(n, p, replaced) && !rp.isLeaving(p, replaced):
+	case n.Connectivity.IsCutOff || rp.nodes.IsCutFromKeptVoter(n, p, replaced) && !rp.isLeaving(p, replaced):
 		return "has a network fault"
 	case !n.Eligible:
 		return "waits for the confirmation of the store list"

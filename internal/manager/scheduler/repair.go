@@ -101,11 +101,9 @@ func (rp *Repairer) ChooseRepairTarget(p *view.Partition, replaced state.Member,
 	hasTarget := func(excluded []*placement.Node) bool {
 		return placement.ChooseTarget(rp.nodes.Loads, kept, excluded, replicaBytes, math.MaxInt) != nil
 	}
-	// A node with cut links is the last resort. If it is cut from a voter that stays, it is only better than no replica.
-	if others := rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), p, replaced, true); len(others) == len(excluded) ||
-		rp.isSpreadMove(p, replaced) || hasTarget(others) {
-		excluded = others
-	} else if others = rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), p, replaced, false); !rp.isLeaving(p, replaced) || hasTarget(others) {
+	// A node that is cut from a voter that stays is only better than no replica.
+	if others := rp.nodes.ListDisconnectedNodes(slices.Clip(excluded), p, replaced); len(others) > len(excluded) &&
+		(!rp.isLeaving(p, replaced) || hasTarget(others)) {
 		excluded = others
 	}
 	// A node on which a copy has stalled gets a repair only if no other can ever take it. A move for spread tests it again.

@@ -159,13 +159,13 @@ func (n *Node) CanLead() bool {
 // IsInFlapBackoff reports whether the node is slow or impaired, or has recently returned from a failure or failed as a
 // primary. Balancing leaves it out.
 func (n *Node) IsInFlapBackoff(now time.Duration) bool {
-	return n.PrimaryWeight.IsZero() || n.Connectivity.IsImpaired || now < max(n.Flaps.end, n.stalls.end)
+	return n.PrimaryWeight.IsZero() || n.IsImpaired || now < max(n.Flaps.end, n.stalls.end)
 }
 
 // IsUnreliable is IsInFlapBackoff, except after a single crash. Such a node gets a primary only if no other can take
 // it.
 func (n *Node) IsUnreliable(now time.Duration) bool {
-	return n.PrimaryWeight.IsZero() || n.Connectivity.IsImpaired || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
+	return n.PrimaryWeight.IsZero() || n.IsImpaired || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
 }
 
 // AwaitsPrimaries reports whether balancing is about to return the node's primaries after an absence or a penalty. A

@@ -133,7 +133,8 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 // SetConnectivity marks the partitions of n if next differs from its Connectivity. RefreshNode must follow.
 func (ns *NodeSet) SetConnectivity(n *Node, next Connectivity) (hasChanged bool) {
 	previous := n.Connectivity
-	if next.connectivityVerdict == previous.connectivityVerdict && slices.Equal(next.CutLinks, previous.CutLinks) {
+	if next.RefusesConnections == previous.RefusesConnections && next.IsRefusalExpired == previous.IsRefusalExpired &&
+		next.IsCutOff == previous.IsCutOff && slices.Equal(next.CutLinks, previous.CutLinks) {
 		return false
 	}
 	n.Connectivity = next

@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -27,16 +28,10 @@ type CutLink struct {
 type Connectivity struct {
 	// CutLinks is sorted by peer.
 	CutLinks []CutLink
-	connectivityVerdict
-}
-
-type connectivityVerdict struct {
 	// RefusesConnections is true if its watchers cannot dial its address. IsRefusalExpired is like CutLink.IsExpired.
 	RefusesConnections, IsRefusalExpired bool
-	// IsCutOff is true if it refuses connections, or has more cut links than most nodes at their other ends.
+	// IsCutOff is true if it refuses connections, or is outside the quorums and cut from several nodes that are in them.
 	IsCutOff bool
-	// IsImpaired is true if it is cut off, or has a cut link whose other end has no more of them.
-	IsImpaired bool
 }
 
 func (c *Connectivity) findCutLink(peer id.Node) *CutLink {
@@ -57,23 +52,128 @@ func (n *Node) HasExpiredFault() bool {
 		c.IsCutOff && (c.IsRefusalExpired || slices.ContainsFunc(c.CutLinks, func(link CutLink) bool { return link.IsExpired }))
 }
 
-// findDisconnection reports whether p has to do without the voter m because of the network, among the voters for which
-// isIncluded is true. Of the two ends of a cut link, p keeps the one with fewer cut links, or else its primary, so the
-// remaining voters all reach each other.
-func (ns *NodeSet) findDisconnection(p *Partition, m state.Member, isIncluded func(state.Member) bool) (isDisconnected, isExpired bool) {
-	c := &ns.GetNode(m.Node).Connectivity
-	if !c.IsImpaired {
-		return false, false
+// UpdateCutOffNodes derives IsCutOff and IsImpaired of all nodes. It takes time for each partition of a node with a cut link.
+// RefreshNode must follow.
+func (ns *NodeSet) UpdateCutOffNodes() {
+	isServing := map[id.Node]bool{}
+	for _, n := range ns.All {
+		if len(n.Connectivity.CutLinks) > 0 {
+			isServing[n.ID] = ns.isInMostQuorums(n)
+		}
 	}
-	isDisconnected, isExpired = c.RefusesConnections, c.IsRefusalExpired
-	for _, other := range p.Voters {
-		link := c.findCutLink(other.Node)
-		if link == nil || !isIncluded(other) || !ns.IsReachable(other) {
+	for _, n := range ns.All {
+		next, servingCount := n.Connectivity, 0
+		for _, link := range next.CutLinks {
+			if isServing[link.Peer] {
+				servingCount++
+			}
+		}
+		// One cut link does not show which end is at fault.
+		next.IsCutOff = next.RefusesConnections || !isServing[n.ID] && servingCount > 1
+		ns.SetConnectivity(n, next)
+	}
+	for _, n := range ns.All {
+		c := &n.Connectivity
+		n.IsImpaired = c.IsCutOff || slices.ContainsFunc(c.CutLinks, func(link CutLink) bool {
+			peer := &ns.GetNode(link.Peer).Connectivity
+			return !peer.IsCutOff && len(peer.CutLinks) <= len(c.CutLinks)
+		})
+	}
+}
+
+// isInMostQuorums reports whether n is in a connected quorum of at least one, and at least half, of its replicated partitions
+// that have such a quorum.
+func (ns *NodeSet) isInMostQuorums(n *Node) bool {
+	insideCount, outsideCount := 0, 0
+	for _, p := range n.Partitions {
+		index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return m.Node == n.ID && ns.IsReachable(m) })
+		if index < 0 || len(p.Voters) == 1 {
 			continue
 		}
-		if peer := &ns.GetNode(other.Node).Connectivity; !peer.RefusesConnections &&
-			cmp.Or(len(c.CutLinks)-len(peer.CutLinks), OrderTrueFirst(m.Node == p.Primary, other.Node == p.Primary),
-				cmp.Compare(m.Node, other.Node)) > 0 {
+		var quorumMembers voterSet
+		ns.visitConnectedSets(p, includeAll, func(set voterSet) {
+			if 2*set.countVoters() > len(p.Voters) {
+				quorumMembers |= set
+			}
+		})
+		if quorumMembers.hasIndex(index) {
+			insideCount++
+		} else if quorumMembers != 0 {
+			outsideCount++
+		}
+	}
+	return insideCount >= max(outsideCount, 1)
+}
+
+// voterSet has a bit for each index of Partition.Voters.
+type voterSet uint
+
+func (s voterSet) hasIndex(index int) bool { return s>>index&1 != 0 }
+
+func (s voterSet) countVoters() int { return bits.OnesCount(uint(s)) }
+
+// visitConnectedSets calls visit for each nonempty set of included, reachable voters of p without a cut link among them.
+func (ns *NodeSet) visitConnectedSets(p *Partition, isIncluded func(state.Member) bool, visit func(voterSet)) {
+	var buffer [32]voterSet
+	sets := buffer[:1]
+	for index, m := range p.Voters {
+		if !isIncluded(m) || !ns.IsReachable(m) {
+			continue
+		}
+		var cutVoters voterSet
+		for otherIndex, other := range p.Voters[:index] {
+			if ns.GetNode(m.Node).IsCutFrom(other.Node) {
+				cutVoters |= 1 << otherIndex
+			}
+		}
+		for _, set := range sets {
+			if set&cutVoters == 0 {
+				sets = append(sets, set|1<<index)
+				visit(set | 1<<index)
+			}
+		}
+	}
+}
+
+// chooseKeptVoters returns a largest connected set of the included voters that accept connections. Ties go to the set with
+// fewer nodes that are cut off, then with fewer cut links, and then with the primary.
+func (ns *NodeSet) chooseKeptVoters(p *Partition, isIncluded func(state.Member) bool) (kept voterSet) {
+	var bestRank [4]int
+	isCandidate := func(m state.Member) bool { return isIncluded(m) && !ns.GetNode(m.Node).Connectivity.RefusesConnections }
+	ns.visitConnectedSets(p, isCandidate, func(set voterSet) {
+		cutOffCount, cutLinkCount, primaryCount := 0, 0, 0
+		for index, m := range p.Voters {
+			if !set.hasIndex(index) {
+				continue
+			}
+			c := &ns.GetNode(m.Node).Connectivity
+			cutLinkCount += len(c.CutLinks)
+			if c.IsCutOff {
+				cutOffCount++
+			}
+			if m.Node == p.Primary {
+				primaryCount++
+			}
+		}
+		if rank := [...]int{set.countVoters(), -cutOffCount, -cutLinkCount, primaryCount}; slices.Compare(rank[:], bestRank[:]) > 0 {
+			kept, bestRank = set, rank
+		}
+	})
+	return kept
+}
+
+// findDisconnection reports whether p has to do without the voter m because of the network, among the voters for which
+// isIncluded is true.
+func (ns *NodeSet) findDisconnection(p *Partition, m state.Member, isIncluded func(state.Member) bool) (isDisconnected, isExpired bool) {
+	n := ns.GetNode(m.Node)
+	c := &n.Connectivity
+	isDisconnected, isExpired = c.RefusesConnections, c.IsRefusalExpired
+	if len(c.CutLinks) == 0 || !slices.ContainsFunc(p.Voters, func(other state.Member) bool { return n.IsCutFrom(other.Node) }) {
+		return isDisconnected, isExpired
+	}
+	kept := ns.chooseKeptVoters(p, isIncluded)
+	for index, other := range p.Voters {
+		if link := c.findCutLink(other.Node); link != nil && kept.hasIndex(index) {
 			isDisconnected, isExpired = true, isExpired || link.IsExpired
 		}
 	}
@@ -151,10 +251,10 @@ func (ns *NodeSet) IsCutFromKeptVoter(n *Node, p *Partition, replaced state.Memb
 	return slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m != replaced && n.IsCutFrom(m.Node) && !ns.IsDisconnected(p, m) })
 }
 
-// ListDisconnectedNodes appends the eligible nodes with IsCutFromKeptVoter, and with includesImpaired also the impaired ones.
-func (ns *NodeSet) ListDisconnectedNodes(nodes []*placement.Node, p *Partition, replaced state.Member, includesImpaired bool) []*placement.Node {
+// ListDisconnectedNodes appends the eligible nodes with IsCutFromKeptVoter.
+func (ns *NodeSet) ListDisconnectedNodes(nodes []*placement.Node, p *Partition, replaced state.Member) []*placement.Node {
 	for _, n := range ns.All {
-		if c := &n.Connectivity; len(c.CutLinks) > 0 && n.Eligible && (includesImpaired && c.IsImpaired || ns.IsCutFromKeptVoter(n, p, replaced)) {
+		if len(n.Connectivity.CutLinks) > 0 && n.Eligible && ns.IsCutFromKeptVoter(n, p, replaced) {
 			nodes = append(nodes, &n.Node)
 		}
 	}
