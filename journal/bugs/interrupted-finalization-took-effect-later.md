@@ -13,3 +13,9 @@ A separate record of the intent, which the next leader would complete, would nee
 **Cost.** One more Raft round in a finalization.
 
 **Test.** `TestFinalizationThatNextLeaderLacksNeverTakesEffect`. The script that showed the bug waits for version 5, so it ran with that number changed to 6.
+
+## A remaining window
+
+An independent test of this fix found a window of up to 2.5 s. A new leader kept the call until it had heard from every running node, and answered the status meanwhile. The call now fails at once with `unavailable`,
+which the client repeats while it runs. The test found a second window: a status that was made between the proposal and its commit was sent after that commit, with the old version. It now fails with `unavailable` too.
+`TestFinalizationDoesNotFollowStatusWithOldVersion` has both cases. A request that reaches the leader with the status or after it can still take effect.

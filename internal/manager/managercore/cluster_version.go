@@ -6,6 +6,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/consensus"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // maxNamedServerCount bounds the servers that an error names.
@@ -22,7 +23,8 @@ func (m *Member) finalizeUpgrade() (adminResult, error) {
 	if m.consensus.GetClusterVersion() < version && !m.term.hasProposedVersion {
 		names, isKnown := m.term.leader.ListNodesBelow(version)
 		if !isKnown {
-			return nil, fmt.Errorf("%w: the manager leader has not heard from every running node yet", consensus.ErrInProgress)
+			// The client repeats the call. One that waited here could outlast its caller, and follow a status with the old version.
+			return nil, refusalError{&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: "the manager leader has not heard from every running node yet"}}
 		}
 		names = append(m.consensus.ListMembersBelow(version), names...)
 		if len(names) > 0 {

@@ -50,3 +50,56 @@ func TestFinalizationThatNextLeaderLacksNeverTakesEffect(t *testing.T) {
 		s.requireClusterVersion(id.NewestClusterVersion)
 	})
 }
+
+// requireStatusAfterFinalizationCall delivers one attempt of the call, then asks for the status, and then runs endFault. The
+// cluster version of that status must last.
+func (s *script) requireStatusAfterFinalizationCall(endFault func()) {
+	call := &capturedMessage{}
+	s.dropMessages(call.captureMatch(func(_, _ *machine, message any) bool {
+		control, _ := message.(*wire.ControlMessage)
+		return control.GetAdminRequest().GetInvocation().GetMethod() == "FinalizeUpgrade"
+	}, true))
+	s.operator.callAdminThrough(s.nodes[0], "FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{}, nil)
+	s.waitUntil("the call reaches the leader", call.isCaptured)
+	s.dropMessages(func(from, to *machine, _ any) bool {
+		_, isToMember := to.program.(*managerMachine)
+		return from == call.to && isToMember
+	})
+	call.deliverControl()
+	status := &keelsonv1.GetStatusResponse{}
+	requestStatus := func() {
+		s.operator.callAdminThrough(s.nodes[0], "GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) { mustSucceed(status.UnmarshalVT(body)) })
+	}
+	requestStatus()
+	s.runFor(20 * time.Millisecond)
+	s.dropMessages()
+	s.runFor(100 * time.Millisecond)
+	s.repeatUntil("the status arrives", requestStatus, func() bool { return status.ClusterVersion != 0 })
+	endFault()
+	s.runFor(10 * time.Second)
+	s.requireClusterVersion(id.ClusterVersion(status.ClusterVersion))
+}
+
+func TestFinalizationDoesNotFollowStatusWithOldVersion(t *testing.T) {
+	for name, steps := range map[string]func(s *script){
+		"its commit is pending": func(s *script) { s.requireStatusAfterFinalizationCall(func() {}) },
+		"a new leader has not heard from a node": func(s *script) {
+			previous := s.findLeader()
+			previous.stopProcess(false)
+			s.stopNodes(s.nodes[2])
+			s.waitUntil("the node knows the next leader", func() bool { return s.findLeader() != nil && s.nodes[0].agent.HasLeader() })
+			s.runFor(20 * time.Millisecond)
+			s.requireStatusAfterFinalizationCall(func() {
+				previous.startMachine()
+				s.startNodes(s.nodes[2])
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScriptWith(t, 3, func(p *parameters) { p.creationVersion, p.managerCount = id.ClusterVersion5, 3 }, func(s *script) {
+				s.runFor(3 * time.Second)
+				steps(s)
+			})
+		})
+	}
+}
