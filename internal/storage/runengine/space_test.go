@@ -71,6 +71,21 @@ func TestDeletesOfLargeRowsAmongSmallOnesFreeSpace(t *testing.T) {
 	}
 }
 
+// The deletes have few of the bytes of their flush.
+func TestDeletesOfLargeRowsBesidePutsAtHigherKeysFreeSpace(t *testing.T) {
+	const itemCount, putCount, valueBytes = 320, 700, 100_000
+	f := newItemFixture(t, Tuning{MaxFileBytes: 8 << 20, MinDeadBytes: 1 << 20}, itemCount, func(int) int { return valueBytes })
+	change := modelChange{model: f.model, puts: rowMap{}}
+	for index := range itemCount {
+		change.deletes = append(change.deletes, f.makeKey(index))
+	}
+	for index := range putCount {
+		change.puts[f.makeKey(itemCount+index)] = f.drawIncompressibleValue(1000)
+	}
+	f.commitChanges(change)
+	f.requireUsedBytes(itemCount * valueBytes / 5)
+}
+
 func TestFewDeletesDoNotRewriteThePartition(t *testing.T) {
 	const itemCount, valueBytes = 1000, 16 << 10
 	f := newItemFixture(t, Tuning{MaxFileBytes: 1 << 20}, itemCount, func(int) int { return valueBytes })

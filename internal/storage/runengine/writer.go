@@ -86,8 +86,9 @@ func (w *extentWriter) beginOutput(plan outputPlan) error {
 
 func (w *extentWriter) addRow(row *partition.Mutation, deletedBytes int64) error {
 	if w.output.extentOffset >= 0 {
-		// An extent ends between partition keys if it can.
-		weight, limit := w.builder.MeasureWeight(), w.engine.options.Tuning.MaxExtentBytes
+		// An extent ends between partition keys if it can. Its index does not tell where its deletes are, so the bytes that they
+		// hide are limited too. measureBaseMerge would otherwise attribute them to the keys of the extent's puts.
+		weight, limit := max(w.builder.MeasureWeight(), w.builder.DeletedBytes), w.engine.options.Tuning.MaxExtentBytes
 		if weight >= limit && (w.builder.IsNewHash(row.Key) || weight >= limit+limit/8) {
 			if err := w.finishExtent(); err != nil {
 				return err
