@@ -24,7 +24,8 @@ type nodeDirectory struct {
 	space          *datadir.SpaceMonitor
 	retentionBytes uint64
 	// maxFileBytes lets the merge of a file fit in the reserve of a full disk.
-	maxFileBytes int64
+	maxFileBytes   int64
+	wasFullAtStart bool
 	// hasFailedAllocation means that the store or the WAL has lacked space since the latest CheckSpace.
 	hasFailedAllocation atomic.Bool
 }
@@ -38,7 +39,7 @@ func (n *node) newNodeDirectory() (*nodeDirectory, error) {
 	}
 	return &nodeDirectory{
 		Directory: n.directory, node: n, space: monitor, retentionBytes: min(uint64(n.config.LogRetentionBytes), space.TotalBytes/4),
-		maxFileBytes: int64(space.ReserveBytes / 4),
+		maxFileBytes: int64(space.ReserveBytes / 4), wasFullAtStart: space.Full,
 	}, nil
 }
 
@@ -78,7 +79,7 @@ func openStore(directory string, common store.Options, options runengine.Options
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {
 	options := wal.Options{
 		SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads, Ballast: d,
-		RetryWhileFull: d.retryWhileFull,
+		KeepsBlocks: d.wasFullAtStart, RetryWhileFull: d.retryWhileFull,
 	}
 	d.node.log, err = wal.Open(d.GetWALPath(), options, visit)
 	return d.node.log, err

@@ -112,3 +112,54 @@ func TestOpenRepeatsRefusedOverwriteOfLastBatch(t *testing.T) {
 	model.durable = model.records[1].end
 	model.checkReplay(t, log, replayed)
 }
+
+func TestOpenOnFullDiskKeepsRestOfBallast(t *testing.T) {
+	disk, _, records := writeSyncedRecords(t, 1)
+	options := wal.Options{FS: disk, SegmentSize: testSegmentSize, Ballast: newBallast(t, disk, 1)}
+	model := crashModel{records: records}
+	disk.Full = true
+	for index := range uint64(testBallastSize / wal.PageSize) {
+		log, replayed, err := openLog("wal", options)
+		testutil.RequireNoError(t, err)
+		model.checkReplay(t, log, replayed)
+		model.records = append(model.records, appendPayload(log, []byte("record")))
+		model.durable, err = log.Sync()
+		testutil.RequireNoError(t, err)
+		disk.LosePower(rand.New(rand.NewPCG(index, 0)))
+		options.KeepsBlocks = true
+	}
+	model.requireReplay(t, disk)
+}
+
+func TestRecoveryThatKeepsBlocksMatchesModelAfterCrashes(t *testing.T) {
+	for seed := range uint64(300) {
+		disk, random := memdisk.New(), rand.New(rand.NewPCG(seed, 1))
+		runCrashesWith(t, seed, disk, crashModel{}, func() (*wal.Log, []loggedRecord, error) {
+			disk.Full, disk.CopiesOnWrite = random.IntN(2) == 0, random.IntN(4) == 0
+			defer func() { disk.Full, disk.CopiesOnWrite = false, false }()
+			return openLog("wal", wal.Options{FS: disk, SegmentSize: testSegmentSize, KeepsBlocks: true})
+		})
+	}
+}
+
+func TestOpenThatKeepsBlocksClearsLargestTornBatch(t *testing.T) {
+	disk := memdisk.New()
+	options := wal.Options{FS: disk, KeepsBlocks: true}
+	log, _, err := openLog("wal", options)
+	testutil.RequireNoError(t, err)
+	appendPayload(log, []byte("record"))
+	_, err = log.Sync()
+	testutil.RequireNoError(t, err)
+	bounds := bytes.Clone(disk.GetContent(boundsPath))
+	appendPayload(log, bytes.Repeat([]byte{1}, wal.MaxRecordSize))
+	_, err = log.Sync()
+	testutil.RequireNoError(t, err)
+	path := listSegments(disk)[0]
+	copy(disk.GetContent(boundsPath), bounds)
+	clear(disk.GetContent(path)[wal.PageSize:][:sectorSize])
+	size := len(disk.GetContent(path))
+	_, replayed, err := openLog("wal", options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the number of records", len(replayed), 1)
+	testutil.RequireValue(t, "the number of zeroes after the first page", bytes.Count(disk.GetContent(path)[wal.PageSize:], []byte{0}), size-wal.PageSize)
+}

@@ -18,6 +18,8 @@ const (
 	replayReadSize = 256 << 10
 	// maxUnreadableTailPages keeps a disk that fails as a whole from looking like a torn tail, which is truncated.
 	maxUnreadableTailPages = 16
+	// maxBatchBytes is the size of a batch with the largest record, without its padding.
+	maxBatchBytes = batchHeaderSize + recordHeaderSize + MaxRecordSize
 )
 
 // Open creates or recovers the log in directory and calls visit for each record, in order. A record is valid only
@@ -34,7 +36,7 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 		identity:  identity(rand.Uint64()),
 		sizeLimit: int64(AlignUp(int(cmp.Or(options.SegmentSize, DefaultSegmentSize)))),
 	}
-	end, err := segments.recoverLog(visit, options.RetryWhileFull)
+	end, err := segments.recoverLog(visit, options)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.closeSegments())
 	}
@@ -99,7 +101,7 @@ func (s *segmentSet) openFiles() error {
 	return s.fs.SyncDirectory(s.directory)
 }
 
-func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error, retryWhileFull func(func() error) error) (end id.Position, err error) {
+func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error, options Options) (end id.Position, err error) {
 	if err := s.openFiles(); err != nil || len(s.live) == 0 {
 		return 0, err
 	}
@@ -143,24 +145,20 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error, retryWhil
 	s.active = reader.segment
 	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
 	s.bounds.first = s.live[0].start
-	if retryWhileFull == nil {
-		return end, s.prepareTail(&reader, end)
+	// Only after a plain crash is it known that at most one batch follows end.
+	keepsBlocks := options.KeepsBlocks && s.bounds.origin < originCopy && reader.unreadableCount == 0 && s.active.format == formatPlain
+	if options.RetryWhileFull == nil {
+		return end, s.prepareTail(&reader, end, keepsBlocks)
 	}
-	return end, retryWhileFull(func() error { return s.prepareTail(&reader, end) })
+	return end, options.RetryWhileFull(func() error { return s.prepareTail(&reader, end, keepsBlocks) })
 }
 
 // prepareTail makes the log durable up to end, and removes what follows. reader has replayed the newest segment.
-func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
+func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position, keepsBlocks bool) error {
 	if err := s.limitStampedRange(end); err != nil {
 		return err
 	}
-	// Without the truncation, pages of a discarded batch could complete a later torn batch at the same position.
-	size := s.active.locatePage(end)
-	s.active.allocatedSize, s.active.initializedSize = size, size
-	if err := s.active.file.Truncate(size); err != nil {
-		return err
-	}
-	if err := s.active.file.Sync(); err != nil {
+	if err := s.discardTail(s.active.locatePage(end), keepsBlocks); err != nil {
 		return err
 	}
 	if end > max(s.bounds.end, s.active.start) {
@@ -169,6 +167,39 @@ func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
 		}
 	}
 	return ignoreDiskFull(s.recordEnd(end))
+}
+
+// discardTail removes the pages from offset on, which could otherwise complete a later torn batch at the same position.
+func (s *segmentSet) discardTail(offset int64, keepsBlocks bool) error {
+	active := s.active
+	if keepsBlocks {
+		// A file system that copies on write can refuse the zeroes.
+		if err := s.clearBatch(offset); !medium.IsFull(err) {
+			return err
+		}
+	}
+	active.allocatedSize, active.initializedSize, active.ballastSize = offset, offset, 0
+	if err := active.file.Truncate(offset); err != nil {
+		return err
+	}
+	return active.file.Sync()
+}
+
+// clearBatch writes zeroes over every page of the active segment that a batch at offset can have. It skips none that reads as
+// zeroes, because the sync of an earlier attempt may have failed.
+func (s *segmentSet) clearBatch(offset int64) error {
+	active := s.active
+	end := min(active.allocatedSize, offset+int64(AlignUp(maxBatchBytes)))
+	for ; offset < end; offset += fillSize {
+		if _, err := active.file.WriteAt(getZeroes()[:min(fillSize, end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	active.initializedSize = end
+	if active.allocatedSize > s.sizeLimit {
+		active.ballastSize = active.allocatedSize
+	}
+	return active.file.Sync()
 }
 
 // segmentReader reads a segment sequentially through a window.
@@ -227,7 +258,7 @@ func (r *segmentReader) replayBatches(visit func(id.Position, []byte) error) (id
 func (r *segmentReader) readBatch(start id.Position) ([]byte, error) {
 	header, err := r.readRange(start, batchHeaderSize)
 	size, valid := r.identity.decodeBatchHeader(header, start)
-	if !valid || size < batchHeaderSize || size > batchHeaderSize+recordHeaderSize+MaxRecordSize {
+	if !valid || size < batchHeaderSize || size > maxBatchBytes {
 		return nil, err
 	}
 	data, err := r.readRange(start, size)

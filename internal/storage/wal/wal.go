@@ -65,6 +65,8 @@ type Options struct {
 	Reads *wait.StallDetector
 	// Ballast, which may be nil, supplies segments on a full disk.
 	Ballast Ballast
+	// KeepsBlocks makes Open keep the unused blocks of the newest segment, which a full disk would not give back.
+	KeepsBlocks bool
 	// RetryWhileFull, which may be nil, runs the writes of Open. They can be repeated after a lack of space.
 	RetryWhileFull func(writeFiles func() error) error
 }

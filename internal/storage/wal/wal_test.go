@@ -118,10 +118,14 @@ func (m *crashModel) runUntilFailure(t *testing.T, log *wal.Log, disk *memdisk.D
 }
 
 func runCrashes(t *testing.T, seed uint64, disk *memdisk.Disk, model crashModel) {
+	runCrashesWith(t, seed, disk, model, func() (*wal.Log, []loggedRecord, error) { return openOnDisk(disk) })
+}
+
+func runCrashesWith(t *testing.T, seed uint64, disk *memdisk.Disk, model crashModel, recoverLog func() (*wal.Log, []loggedRecord, error)) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for round := range 20 {
 		disk.FailOperation(1 + random.IntN(25))
-		log, replayed, err := openOnDisk(disk)
+		log, replayed, err := recoverLog()
 		if errors.Is(err, wal.ErrCorrupt) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
