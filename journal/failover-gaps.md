@@ -5,11 +5,11 @@
 | Gap | Result |
 |---|---|
 | Another program keeps a voter's disk full | [Closed](bugs/blocked-wal-stops-reads-and-failovers.md), up to [the ballast](#a-disk-that-stores-nothing) |
-| One voter copies, and the other is full | [Closed](#a-copying-and-a-full-voter) if the full voter was up, and [open](#what-an-independent-test-found) if it returns full |
-| A slow lagging voter before the finalization | [Closed](#a-slow-voter-at-cluster-version-4) for a large lag of one partition, and [open](#what-an-independent-test-found) for small lags of many |
-| A copied directory, or a lost `synced-bounds` | [A timeout would lose writes](#a-log-whose-end-is-unknown) |
+| One voter copies, and the other is full | [Open](#what-an-independent-test-found) if that voter returns full. [Fixed](#a-copying-and-a-full-voter) only if it was up |
+| A slow lagging voter before the finalization | [Open](#what-an-independent-test-found) for small lags of many partitions. [Fixed](#a-slow-voter-at-cluster-version-4) only for a large lag of one |
+| A copied directory, or a lost `synced-bounds` | [A timeout would lose writes](#a-log-whose-end-is-unknown), unless the last primary is up and intact. That case is open |
 | Both manifests are lost, and the other voter is behind the log | Open. [No recovery from the stored files is safe](#lost-manifests); a further copy was not built |
-| Both manifests or identity files are unusable, and one is only unreadable | [A start would lose writes](#unreadable-manifests) |
+| Both manifests or identity files are unusable, and one is only unreadable | [Open](#unreadable-manifests). A start with a quarantine was not built |
 | A bit flips in memory | [Open](bugs/memory-faults-between-checksums.md). It delays no failover |
 
 ## A copying and a full voter
@@ -24,7 +24,8 @@ had the rows but no space for the log. The primary started only after the copy: 
 | **A copying voter does not count as one with space** | Chosen. One condition in `hasQuorumWithSpace` |
 
 While a voter is full, a put now needs a quorum of voters that have space *and* complete data. Any quorum that remains after a failure shares a voter with that one, and this voter can become the primary at once.
-A voter begins to copy only at a stable index, which the other two hold, so the full voter lacks at most the entries in flight at that moment. It gets them while it is needed.
+A voter begins to copy only at a stable index, which the other two hold, so a full voter that was up lacks at most the entries in flight at that moment. It gets them while it is needed.
+One that was down has reported no full disk, so it can lack any number of entries.
 
 **Cost.** A partition of three voters refuses puts with `resource_exhausted` while one is full and another copies. Reads and deletes continue. It took them before, and then depended on one machine.
 A voter that [loses its rows](#lost-manifests) *after* the full one has fallen behind still [copies first](vote-before-catch-up.md#a-copying-and-a-full-voter).
@@ -46,8 +47,8 @@ The rate needs nothing from the voter, which may run 0.4.0. A primary that still
 A vote is a promise to refuse lower numbers, and an acknowledgement one to keep an entry. Suppose that voter B gives either without a sync. A and B commit a write, B restarts and forgets it, and A fails.
 B and C are then a quorum that lacks the write. If B forgets a seal instead, an old primary commits with it beside the new one.
 
-Each failover therefore takes some space, and a node returns it only by a checkpoint, whose flush needs free blocks too. If another program takes every freed block for ever, any reserve ends after some number of failovers.
-That disk then equals a stalled one. The ballast holds the largest backlog and about 30 failovers of 256 busy partitions, on a node with 512 MiB of data and a disk of 16 GiB.
+Each failover therefore takes some space, and a node returns it only by a checkpoint, whose flush needs free blocks too. If another program takes every freed block for ever, the ballast ends after some number of failovers.
+That disk then equals a stalled one. This limit is that of a log, and is not shown to be inherent: seals could overwrite fixed slots, which was not built. The ballast holds the largest backlog and about 30 failovers of 256 busy partitions, on a node with 512 MiB of data and a disk of 16 GiB.
 
 A smaller node has less: half of its data, and four files of 2 MiB. A burst beyond that, in the second in which its disk fills, blocks its votes until there is space or until it is restarted.
 That case loses nothing and could be closed, by a ballast of the full size on every node or by an automatic restart. The first takes 256 MiB on each empty node, and the second ends the reads of all its primaries.
@@ -62,7 +63,9 @@ Voter B has a copied directory, or has lost every copy of `synced-bounds`. A is 
 B, C and the manager have the same bytes and get the same messages in both. A promotion that is right in the first loses the write in the second, after any timeout. Only A can tell them apart,
 unless [a third party](witness.md) has seen each acknowledgement. The brief forbids the loss, and lets an old disk wait.
 
-The second history needs C to be a secondary. An intact last primary has every acknowledged write, and an independent test reports that the failover waits in that case too. This argument does not justify that wait.
+The second history needs C to be a secondary. A primary applies and answers only through its own durable index, so a last primary that has restarted exactly has every acknowledged write.
+`promotion.DecideWait` does not use that, and the failover waits in that case too. The argument does not justify this wait, which is an open bug (`TestFailoverWithCopiedVoterAndIntactLastPrimary`).
+A fix must prove that no later primary was promoted, also after a restore or a rebuild of the manager. It was not attempted, because a mistake there loses writes.
 
 One destroyed sector no longer causes this wait, because the bounds have two pages from cluster version 6 on.
 
@@ -85,12 +88,14 @@ One manifest is damaged, and the other returns an error of the medium. The same 
 A node that starts without the file rebuilds its replicas, or takes a new store. In the second history, with one replica or with the same error on every node, it has then given up the only copy of acknowledged
 writes, as [happened](bugs/read-errors-condemn-intact-files.md). The node is down meanwhile, so the other voters serve and the manager replaces it like any dead one.
 
+This was first given as a proof that the node cannot start, and it is none. A node whose WAL is unreadable quarantines its store and [returns to it](bugs/read-errors-condemn-intact-files.md) once it reads again, which keeps the copy.
+The same could be done for these files. It was not built.
+
 ## What an independent test found
 
-None of these loses a write. All are open, and none has a test in the project.
+Neither case loses a write, and both are open. It also found that [each start freed the WAL's ballast](bugs/start-freed-wal-ballast.md).
 
 | Case | Measured | State |
 |---|---|---|
-| A voter with syncs of 700 ms has missed 450 MB in 1,000 partitions, and another has just died | 59 s until the last get; 106 s at cluster version 4; 15 s with 1 MB missed | Each partition sent its first window while the dead voter did not count as silent yet, and the seals waited behind that. Beside a slow voter, only a recent answer now counts (`TestSlowVoterBesideDeadOneGetsNoMissedEntries`): 30.4 s in one run. Dropping missed entries on a congested slow disk too gave 31.2 s, and was not kept. Version 4 is unchanged |
-| The primary and a copying voter take puts while the third is down. That one returns full, and the primary crashes | no primary until the copy ends, 124 s | Refusing those puts would stop writes whenever one voter is down and another copies |
-| A node restarts while its WAL is in a ballast segment, and another program takes each freed block | two or three restarts leave it no vote | Recovery truncates that segment. It should overwrite the tail with zeroes on a full disk |
+| A voter with syncs of 700 ms has missed 450 MB in 1,000 partitions, and another has just died | 59 s until the last get; 106 s at cluster version 4; 15 s with 1 MB missed | Each partition sent its first window while the dead voter did not count as silent yet, and the seals waited behind that. Beside a slow voter, only a recent answer now counts (`TestSlowVoterBesideDeadOneGetsNoMissedEntries`): 30.4 s in one run. Dropping missed entries on a congested slow disk too gave 31.2 s, and was not kept. Version 4 is unchanged: it measures no rate below 512 KiB in flight. `TestFailoverWithSlowVoterThatLagsInManyPartitions` shows that with one partition's share of the disk. The 30.4 s have no test |
+| The primary and a copying voter take puts while the third is down. That one returns full, and the primary crashes | no primary until the copy ends, 124 s | Refusing those puts would stop writes whenever one voter is down and another copies. `TestFailoverWithCopyingVoterAndOneThatReturnsFull` |

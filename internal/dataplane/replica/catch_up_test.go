@@ -145,6 +145,32 @@ func TestSlowVoterBesideDeadOneGetsNoMissedEntries(t *testing.T) {
 	slow.requireResets(1)
 }
 
+// The partition has the share of one in 1,000 of the slow disk and of its shard's catch-up limit. It has missed 450 kB.
+func TestFailoverWithSlowVoterThatLagsInManyPartitions(t *testing.T) {
+	const entryCount, valueBytes, syncDuration = 100, 4500, 700 * time.Millisecond
+	failOver := func(version id.ClusterVersion) error {
+		c := newTestCluster(t)
+		slow := c.nodes[2]
+		c.version, slow.isCutOff, slow.syncDuration = version, true, syncDuration
+		c.nodes[1].host.config.MaxCatchUpBytes = 2 << 20 / 1000
+		for range entryCount {
+			c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", valueBytes)), outcomeSucceeded)
+		}
+		c.nodes[0].isCutOff, slow.isCutOff = true, false
+		c.sealReplicas(initialVoters)
+		slow.isSyncBlocked = true
+		c.promoteReplica(1, 1, initialVoters, initialVoters)
+		for end := c.now + 30*time.Second; c.now < end; {
+			c.advanceTime(syncDuration)
+			slow.syncCount = min(slow.syncCount+1, len(slow.records))
+			slow.host.HandleDurable(id.Position(slow.syncCount))
+		}
+		return c.nodes[1].checkServing()
+	}
+	testutil.RequireNoError(t, failOver(id.NewestClusterVersion))
+	knownbug.ExpectFailure(t, failOver(id.ClusterVersion4))
+}
+
 func TestFastLaggingVoterDoesNotCopyAtVersion4(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 100)
 	c.version = id.ClusterVersion4
@@ -154,10 +180,11 @@ func TestFastLaggingVoterDoesNotCopyAtVersion4(t *testing.T) {
 	c.nodes[2].requireResets(0)
 }
 
-// Node 1 returns behind the retained log just after the disk of node 2 has filled, and its copy does not end.
-func TestFullVoterBesideCopyingOneCanSucceedPrimary(t *testing.T) {
+// newClusterWithCopyingVoter returns node 1 behind the retained log. Its copy does not end.
+func newClusterWithCopyingVoter(t *testing.T) *testCluster {
+	t.Helper()
 	c := newTestCluster(t)
-	copying, full, value := c.nodes[1], c.nodes[2], strings.Repeat("v", maxAppendBytes)
+	copying, value := c.nodes[1], strings.Repeat("v", maxAppendBytes)
 	copying.isCutOff, copying.isCopyFlushBlocked, copying.isCheckpointBlocked = true, true, true
 	for range 4 {
 		c.requireOutcome(c.putValue(0, "a", value), outcomeSucceeded)
@@ -166,6 +193,12 @@ func TestFullVoterBesideCopyingOneCanSucceedPrimary(t *testing.T) {
 	copying.isCutOff = false
 	c.advanceTime(2 * time.Second)
 	testutil.RequireValue(t, "whether node 1 is copying", copying.getReplica().data.IsCopying(), true)
+	return c
+}
+
+func TestFullVoterBesideCopyingOneCanSucceedPrimary(t *testing.T) {
+	c := newClusterWithCopyingVoter(t)
+	full, value := c.nodes[2], strings.Repeat("v", maxAppendBytes)
 	full.diskState = partition.DiskFull
 	c.putValue(0, "b", "1")
 	for range 4 {
@@ -178,6 +211,32 @@ func TestFullVoterBesideCopyingOneCanSucceedPrimary(t *testing.T) {
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
 	c.advanceTime(5 * time.Second)
 	testutil.RequireNoError(t, full.checkServing())
+}
+
+// Node 2 is down during the puts, so it cannot report its full disk.
+func TestFailoverWithCopyingVoterAndOneThatReturnsFull(t *testing.T) {
+	failOver := func(diskState partition.DiskState) error {
+		c := newClusterWithCopyingVoter(t)
+		returning := c.nodes[2]
+		returning.isCutOff = true
+		for range 2 * reserveRecordCount {
+			c.advanceTime(time.Second)
+			if code, _ := c.nodes[0].getPrimary().CheckCapacity(); code == wire.Code_CODE_OK {
+				c.putValue(0, "b", strings.Repeat("v", maxAppendBytes))
+			}
+		}
+		c.nodes[0].isCutOff, returning.isCutOff, returning.diskState = true, false, diskState
+		for _, candidate := range []int{2, 1} {
+			c.reconfigurePartition(candidate, 1, initialVoters, initialVoters)
+			c.advanceTime(30 * time.Second)
+			if c.nodes[candidate].checkServing() == nil {
+				return nil
+			}
+		}
+		return errors.New("neither voter serves 30 s after its promotion")
+	}
+	testutil.RequireNoError(t, failOver(partition.DiskReady))
+	knownbug.ExpectFailure(t, failOver(partition.DiskFull))
 }
 
 func TestSlowSyncOfNeededVoterIsNoStall(t *testing.T) {
