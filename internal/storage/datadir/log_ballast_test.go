@@ -3,6 +3,7 @@ package datadir
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -31,4 +32,23 @@ func TestLogBallastFollowsDataAndOutlastsFullDisk(t *testing.T) {
 		monitor.TakeFile(minMiB<<20, takeFile)
 	}
 	testutil.RequireValue(t, "the taken files", takenNames, "BALLAST-wal BALLAST-3 BALLAST-2 BALLAST-1 ")
+}
+
+func TestBallastFileFreesBlocksForItsRename(t *testing.T) {
+	disk := &fixedDisk{availableBytes: 50 << 20}
+	monitor := newSpaceMonitor(t.TempDir(), disk.measureUsage)
+	_, err := monitor.Check(0, false)
+	testutil.RequireNoError(t, err)
+	isTaken := monitor.TakeFile(1, func(path string) error {
+		if monitor.measureFile(filepath.Base(path)) == ballastFileSize {
+			return syscall.ENOSPC
+		}
+		return os.Remove(path)
+	})
+	testutil.RequireValue(t, "whether a rename that needs blocks has succeeded", isTaken, true)
+	testutil.RequireNoError(t, allocateFile(filepath.Join(monitor.directory, logBallastName), 4<<20))
+	for range 10 {
+		monitor.TakeFile(1, func(string) error { return syscall.ENOSPC })
+	}
+	testutil.RequireValue(t, "the size after renames that keep failing", monitor.measureFile(logBallastName), 4<<20-maxRenameRetryCount*renameBytes)
 }

@@ -50,6 +50,8 @@ type SpaceMonitor struct {
 	inodes                       *InodeReserve
 	full, hasChecked, hasBallast bool
 	lastAvailableBytes           uint64
+	// renameRetryCount counts the times that renameFile has freed blocks since its last success, or since the ballast was created.
+	renameRetryCount int
 	// quotaBytes is the size of the latest quota that a probe has found, or 0.
 	quotaBytes uint64
 	// hiddenBytes is the part of the file system's available space that a quota withheld at the latest Check.
@@ -91,7 +93,7 @@ func (m *SpaceMonitor) Check(usedBytes uint64, hasFailedAllocation bool) (Space,
 		err = m.removeBallastFile()
 	case !m.hasBallast && !m.full && freeBytes >= reserve+ballastSize:
 		// A failure is harmless: the next call tries again.
-		m.hasBallast = m.createBallast() == nil
+		m.hasBallast, m.renameRetryCount = m.createBallast() == nil, 0
 	case m.hasBallast && !m.full:
 		err = m.resizeLogBallast(usage.AvailableBytes, reserve, usedBytes)
 	}

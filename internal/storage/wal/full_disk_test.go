@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -162,4 +163,19 @@ func TestOpenThatKeepsBlocksClearsLargestTornBatch(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireValue(t, "the number of records", len(replayed), 1)
 	testutil.RequireValue(t, "the number of zeroes after the first page", bytes.Count(disk.GetContent(path)[wal.PageSize:], []byte{0}), size-wal.PageSize)
+}
+
+// The node retires its segments if it has measured free space, which another program can take before the next batch.
+func TestRetirementOnFullDiskKeepsRestOfBallast(t *testing.T) {
+	disk, _, _ := writeSyncedRecords(t, 1)
+	log, _, err := openLog("wal", wal.Options{FS: disk, SegmentSize: testSegmentSize, Ballast: newBallast(t, disk, 1)})
+	testutil.RequireNoError(t, err)
+	disk.Full = true
+	appendPayload(log, []byte("record"))
+	_, syncErr := log.Sync()
+	_, err = log.RetireSegments()
+	testutil.RequireNoError(t, errors.Join(syncErr, err))
+	appendPayload(log, []byte("record"))
+	_, err = log.Sync()
+	knownbug.ExpectFailure(t, err)
 }
