@@ -51,6 +51,8 @@ quorums, and probes only a link that has been idle for 5 s. A heartbeat has no n
 | 8 nodes, one with 5% packet loss: p99 | 2.0 and 1.9 ms | 2.0 and 1.9 ms |
 
 The leader refreshes all nodes every 100 ms. For 600 fake nodes that takes 0.13 ms without a fault, 1.3 ms if each reports 8 silent peers, and 11 ms with 64.
+The verdicts on the quorums came later. They run when a link changes, and once a second while one is cut. For 1,000 fake nodes with 40,000 partitions
+they take 10 to 25 ms if 4% of the nodes are cut from the others, and 32 to 75 ms for a third (20 calls each, on a busy machine).
 
 For overload, 120 nodes with `--replace-delay 10s` got half of their closed-loop peak for 20 s, and then three times the peak for 45 s, with their cores 99% busy.
 
@@ -82,4 +84,7 @@ The simulator's new mode `-impairments` then found four gaps:
 
 - A fault is known 8 to 14 s after it starts, or after two nodes first share a partition. A stop under `--quorum-wait` still asks the primaries, and has no such delay.
 - A refusal of connections needs two watchers that hear the node, so a cut link to one of them hides it.
+- A move for the spread considers only the most crowded voter. If the only better node is cut from another voter of the same rack, it waits (by reading).
+- A full node sheds more than it has to. A fourth node joined three that had long been full, with 24 partitions of 13 MiB. All took writes 6 s later, but after 38 copies,
+  and 6 more followed. One quorum stayed in one rack, because the only node of the third rack was over 90% full.
 - Below cluster version 6 no link is monitored, because older nodes answer no probe of a peer.
