@@ -84,6 +84,8 @@ type WitnessQueue struct {
 	deadline time.Duration
 	// requestTime is the time of Environment.RequestWitness until its response, and otherwise 0.
 	requestTime time.Duration
+	// responseTime and previousDuration are the end and the duration of the latest answered request.
+	responseTime, previousDuration time.Duration
 	// requested holds the waits of the open request.
 	requested []*witnessWait
 	// Moving averages of the time for the witness's answer, and for that of a quorum to an entry and to a round.
@@ -192,10 +194,17 @@ func (w *witnessWait) endWait() {
 }
 
 // isManagerLate reports whether a request that the manager has not answered explains a stall. Another primary would need the
-// same answer.
+// same answer. The node's previous request counts too, because the primary has waited behind it, unless its marks were refused.
 func (w *witnessWait) isManagerLate() bool {
-	h := w.primary.host
-	return w.deadline != 0 && h.Witness.requestTime != 0 && h.now-h.Witness.requestTime > stallTimeout/2
+	now, q := w.primary.host.now, &w.primary.host.Witness
+	if w.deadline == 0 || q.requestTime == 0 {
+		return false
+	}
+	duration := now - q.requestTime
+	if q.requestTime-q.responseTime <= maxWitnessDelay && w.retryTime <= q.responseTime {
+		duration += q.previousDuration
+	}
+	return duration > stallTimeout/2
 }
 
 func (q *WitnessQueue) lowerDeadline(deadline time.Duration) {
@@ -263,7 +272,8 @@ func (m *memberMarks) addMark(marks map[Process]id.Position, process Process) {
 
 // HandleResponse reports that the manager has committed the marks of CollectMarks, except those of refused.
 func (q *WitnessQueue) HandleResponse(refused []Process) {
-	addDurationSample(&q.meanRequestDuration, q.host.now-q.requestTime)
+	q.responseTime, q.previousDuration = q.host.now, q.host.now-q.requestTime
+	addDurationSample(&q.meanRequestDuration, q.previousDuration)
 	for _, w := range q.requested {
 		if w.primary.state != primaryStopped {
 			w.handleResponse(refused)

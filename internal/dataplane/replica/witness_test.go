@@ -92,3 +92,25 @@ func TestMarkOfEarlierProcessIsNotAttributedToLaterOne(t *testing.T) {
 	primary.answerWitnessRequest()
 	c.requireOutcome(write, outcomePending)
 }
+
+func TestWaitBehindPreviousRequestIsNoStallOfPrimary(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		c, primary := startWitnessCluster(t)
+		c.nodes[2].isCutOff = true
+		c.confirmRead(0)
+		c.advanceTime(MinWitnessDelay)
+		primary.collectMarks()
+		write := c.putValue(0, "a", "1")
+		c.advanceTime(stallTimeout * 4 / 5)
+		if isRefused {
+			primary.answerWitnessRequest(primary.getProcess())
+		} else {
+			primary.answerWitnessRequest()
+		}
+		for range 30 {
+			c.advanceTime(stallTimeout / 60)
+		}
+		c.requireOutcome(write, outcomePending)
+		testutil.RequireValue(t, "the report of a stall", c.hasReportedStall(), isRefused)
+	}
+}

@@ -71,6 +71,8 @@ type testProcess struct {
 	discardCount         int
 	syncAt, checkpointAt time.Duration
 	checkpoint           *Checkpoint
+	// syncDelay is added to each sync, and receiveDelay to each message to the process.
+	syncDelay, receiveDelay time.Duration
 
 	group    *wire.Group
 	commands []string
@@ -180,7 +182,7 @@ func (p *testProcess) Append(record *wire.Fragment) (start, end id.Position) {
 
 func (p *testProcess) RequestSync() {
 	if p.syncAt == 0 {
-		p.syncAt = p.cluster.now + stepDuration*time.Duration(1+p.cluster.random.IntN(3))
+		p.syncAt = p.cluster.now + p.syncDelay + stepDuration*time.Duration(1+p.cluster.random.IntN(3))
 	}
 }
 
@@ -262,7 +264,7 @@ func (c *testCluster) runStep() {
 		index := slices.IndexFunc(c.processes, func(p *testProcess) bool { return p.address == sent.to })
 		switch {
 		case index < 0 || c.processes[index].member == nil || c.processes[index].isolated:
-		case c.now < sent.deliverAt || c.processes[index].paused:
+		case c.now < sent.deliverAt+c.processes[index].receiveDelay || c.processes[index].paused:
 			c.inFlight = append(c.inFlight, sent)
 		default:
 			message := &wire.ConsensusMessage{}

@@ -60,6 +60,7 @@ type election struct {
 	voteTimeout time.Duration
 
 	successorUntil time.Duration
+	slowWrites     slowWriteSeries
 	resigning      bool
 	nodesReachable bool
 	isolatedAt     time.Duration
@@ -212,6 +213,7 @@ func (e *election) handleRoleChange() {
 	if status.RaftState == raft.StateLeader && e.role != raft.StateLeader {
 		e.voteTimeout = 0
 		e.isolatedAt = e.now
+		e.slowWrites = slowWriteSeries{}
 		for _, other := range e.peers.known {
 			other.discardStatus(e.now)
 		}
@@ -235,6 +237,12 @@ func (e *election) maybeTransferLeadership() {
 	case !e.nodesReachable && e.now >= e.isolatedAt+isolatedLeaderTimeout:
 		reason = "no node is reachable"
 		isEligible = func(candidate *peer, _ uint64) bool { return candidate.nodesReachable }
+	case e.slowWrites.successor != raft.None:
+		successor := e.slowWrites.successor
+		// A pending transfer refuses proposals, so each attempt needs a new series.
+		e.slowWrites = slowWriteSeries{}
+		reason = "the disk is slower than those of the followers"
+		isEligible = func(candidate *peer, _ uint64) bool { return candidate.memberID == successor }
 	default:
 		return
 	}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,7 +46,10 @@ type pendingWrite struct {
 	end id.Position
 	// startTick is tickCount at the time of the write.
 	startTick int
-	responses []*raftpb.Message
+	// lastIndex is that of its entries, or 0. commitTime is 0 until they are committed.
+	lastIndex             uint64
+	startTime, commitTime time.Duration
+	responses             []*raftpb.Message
 	// releaseBefore is the start of a checkpoint.
 	releaseBefore id.Position
 }
@@ -171,6 +175,9 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 		hardState := &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 		mustSync = raft.MustSync(hardState, m.log.hardState, len(message.Entries))
 		m.log.hardState = hardState
+		if m.leaderTerm != 0 {
+			m.election.recordCommit(hardState.GetCommit())
+		}
 	}
 	if message.Snapshot != nil {
 		if m.group == nil {
@@ -206,7 +213,10 @@ func (l *raftLog) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry)
 	for _, entry := range entries {
 		record.Entries = append(record.Entries, mustGet(proto.Marshal(entry)))
 	}
-	write := pendingWrite{startTick: l.tickCount}
+	write := pendingWrite{startTick: l.tickCount, startTime: l.now}
+	if len(entries) > 0 {
+		write.lastIndex = entries[len(entries)-1].GetIndex()
+	}
 	for index, fragment := range splitIntoFragments(append(checkpointPrefix, mustGet(record.MarshalVT())...)) {
 		var start id.Position
 		start, write.end = l.config.Disk.Append(fragment)
@@ -225,6 +235,9 @@ func (m *Member) completeWrites() {
 		write := m.log.writes[0]
 		m.log.writes[0] = pendingWrite{}
 		m.log.writes = m.log.writes[1:]
+		if write.lastIndex != 0 && m.leaderTerm != 0 {
+			m.election.slowWrites.addWrite(m.now, write)
+		}
 		if write.releaseBefore != 0 {
 			m.config.Disk.Release(write.releaseBefore)
 		}

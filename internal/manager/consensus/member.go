@@ -106,6 +106,9 @@ type Member struct {
 	creation creation
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
+	// promotionIndex is the leader's applied index of at most promotionInterval ago.
+	promotionIndex       uint64
+	promotionIndexExpiry time.Duration
 	// nextProbeTime paces the status requests of AddMember.
 	nextProbeTime time.Duration
 	// isStopping is the announcement of PollOtherVoters, and stopTime the time at which it was last made, or 0.

@@ -14,9 +14,11 @@ import (
 
 const (
 	changeRetryInterval = 500 * time.Millisecond
-	// maxLearnerLag is the number of committed entries that a learner may lack when it becomes a voter.
-	maxLearnerLag = 16
-	maxSlotCount  = 9
+	// A learner becomes a voter once it lacks at most maxLearnerLag entries up to promotionIndex, which follows the applied
+	// index every promotionInterval. The witness can commit more than that many entries during one sync of the learner.
+	maxLearnerLag     = 16
+	promotionInterval = time.Second
+	maxSlotCount      = 9
 )
 
 // ErrInProgress means that the caller repeats the call after the next event or tick.
@@ -117,6 +119,9 @@ func (m *Member) RemoveMember(address string) error {
 // repairMembership takes one step towards a voter in every slot: it retires an ID whose process now has an empty disk,
 // adds that process as a learner, or promotes the learner.
 func (m *Member) repairMembership() {
+	if m.leaderTerm != 0 && m.now >= m.promotionIndexExpiry {
+		m.promotionIndex, m.promotionIndexExpiry = m.applied, m.now+promotionInterval
+	}
 	for _, slot := range m.membership.Slots {
 		if slot.Address == m.config.Address {
 			continue
@@ -132,7 +137,7 @@ func (m *Member) repairMembership() {
 		case slot.MemberId == 0 || other.memberID != slot.MemberId:
 			m.sender.requestStatus(slot.Address)
 		case !slot.Voter && m.peers.isReachable(slot):
-			if index := m.getMatchIndex(slot.MemberId); index > 0 && index+maxLearnerLag >= m.applied {
+			if index := m.getMatchIndex(slot.MemberId); index > 0 && index+maxLearnerLag >= m.promotionIndex {
 				m.proposeChange(raftpb.ConfChangeAddNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address, MemberId: slot.MemberId, Voter: true})
 			}
 		}
