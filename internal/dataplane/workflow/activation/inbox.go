@@ -284,7 +284,9 @@ func (i *inbox) commitMessages(batch *partition.Batch, next record.Control, done
 	switch hasReplies := w.releaseReplies(); {
 	case !hasReplies && (w.Control.InboxTail == 0 || w.isBlocked(false)):
 		w.Retain()
-	case w.run != nil || w.pool.AcceptsNewWork():
+	case w.run != nil:
+		w.Advance() // It waits for no permit, so it must not keep one from the schedule.
+	case w.pool.AcceptsNewWork():
 		w.acquirePermit()
 		w.Advance()
 	default:

@@ -130,19 +130,16 @@ func (w *Instance) unload() {
 	w.table.removeInstance(w)
 }
 
-// acquirePermit exempts a workflow with a Run function, which is in memory anyway.
 func (w *Instance) acquirePermit() {
-	if w.run != nil {
-		return
-	}
 	if !w.permit.IsLinked() {
 		w.permitTime = w.table.jobs.GetTime()
 	}
 	w.pool.AcquirePermit(&w.permit, w.table.schedule)
 }
 
-// yieldPermit follows a step, which has handled timer unless that is the zero value. It reports whether it has returned the
-// workflow's further messages and timers to the schedule. Otherwise, workflows that always have one could hold all permits.
+// yieldPermit follows the commit of a step, which has handled timer unless that is the zero value. It reports whether it has
+// returned the workflow's further messages and timers to the schedule. Otherwise, workflows that always have one could hold
+// all permits.
 func (w *Instance) yieldPermit(timer record.Timer) (hasYielded bool) {
 	if !w.permit.IsLinked() || !w.pool.IsContended() || w.table.jobs.GetTime()-w.permitTime < TimeSlice {
 		return false
@@ -158,9 +155,12 @@ func (w *Instance) yieldPermit(timer record.Timer) (hasYielded bool) {
 		if next.WakeTime = max(w.Partition.GetAge(), 1); next != w.Control {
 			w.proposeControl(next)
 		}
+		// Messages find the due timers again. Their own entries would take the next permit for a message.
 		w.scheduleEntry(next.WakeTime, "")
+	} else {
+		w.timers.scheduleDueTimers(timer)
 	}
-	w.timers.returnDueTimers(timer)
+	w.timers.due, w.timers.hasSkipped = nil, w.timers.hasSkipped || hasTimer
 	w.reservation.Release()
 	w.Retain()
 	return true

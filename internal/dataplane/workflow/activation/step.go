@@ -44,7 +44,7 @@ func (e *Engine) handleResult(sender *dispatch.Worker, result *keelsonv1.TaskRes
 		e.Stats.RejectedResults++
 		return
 	}
-	timer := finished.timer
+	timer, stepCount := finished.timer, e.Stats.Steps
 	if finished == workflow.run {
 		finished.finishRun(result.Error)
 	} else {
@@ -53,7 +53,7 @@ func (e *Engine) handleResult(sender *dispatch.Worker, result *keelsonv1.TaskRes
 		finished.finishStep(result)
 		e.freeTasks.ReleaseObject(finished, maxFreeObjects)
 	}
-	if !workflow.yieldPermit(timer) {
+	if hasCommitted := e.Stats.Steps != stepCount; !hasCommitted || !workflow.yieldPermit(timer) {
 		workflow.Advance()
 	}
 }

@@ -51,14 +51,13 @@ func (s *timerSet) addUpcoming(timer record.Timer) {
 	}
 }
 
-// returnDueTimers makes the schedule visit the due timers again. Rewinding it for the handled one would only repeat visits.
-func (s *timerSet) returnDueTimers(handled record.Timer) {
+// scheduleDueTimers makes the schedule visit the due timers again. Rewinding it for the handled one would only repeat visits.
+func (s *timerSet) scheduleDueTimers(handled record.Timer) {
 	for _, timer := range s.due {
 		if timer != handled {
 			s.workflow.scheduleEntry(timer.Time, timer.Name)
 		}
 	}
-	s.due, s.hasSkipped = nil, s.hasSkipped || len(s.due) > 0
 }
 
 func (s *timerSet) hasCallOrMessage() bool {

@@ -89,3 +89,45 @@ func TestPeriodicTimersAndResidentsStarveNoMessage(t *testing.T) {
 		testutil.RequireValue(t, fmt.Sprintf("the message's step with isResident %t", isResident), hasRun, true)
 	}
 }
+
+// sendBacklog takes all permits, and returns the tasks that hold them.
+func (f *fixture) sendBacklog() []sentTask {
+	for index := range dispatch.MaxPermits {
+		f.submitRequest(makeSend(fmt.Sprint(index), ""))
+	}
+	f.advanceTime(0)
+	tasks := f.tasks
+	f.tasks = nil
+	return tasks
+}
+
+func TestTimerWhoseStepConflictsInBacklogRunsAgain(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{
+		f.makeTimer("1", time.Millisecond), f.makeTimer("2", time.Millisecond), f.makeTimer("3", time.Millisecond),
+	}})
+	f.advanceTime(10 * time.Millisecond)
+	first := f.takeTask()
+	f.sendBacklog()
+	f.finishTask(first, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{{Name: "3", Cancel: true}}})
+	f.runBesideWrite(activation.TimeSlice)
+	testutil.RequireValue(t, "the timer of the next task", string(f.takeTask().Input), "2")
+}
+
+func TestTimersOfResidentsTakePermits(t *testing.T) {
+	const residentCount = dispatch.MaxPermits + 100
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Types[0].Resident = true })
+	for index := range residentCount {
+		f.submitRequest(makeCall(fmt.Sprint(index), ""))
+		f.advanceTime(0)
+		step := f.tasks[len(f.tasks)-1]
+		f.finishTask(step, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("timer", time.Second)}})
+	}
+	f.advanceTime(time.Second / 2)
+	f.tasks = nil
+	if f.advanceTime(time.Second); len(f.tasks) == 0 || len(f.tasks) > dispatch.MaxPermits {
+		t.Errorf("%d timers have started, expected 1 to %d", len(f.tasks), dispatch.MaxPermits)
+	}
+}
