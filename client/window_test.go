@@ -125,18 +125,20 @@ func TestCallThatWaitsInNodeFreesItsPermit(t *testing.T) {
 }
 
 func TestTimeoutInRunningNodeIsNoSilence(t *testing.T) {
-	var c *client.Client
-	ctx, cancel := context.WithCancel(t.Context())
-	_, c = startCluster(t, func(_ int, request *wire.Request) *wire.Response {
+	isHeld := make(chan struct{})
+	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
 		if request.Get == nil {
 			return makeWriteResponse()
 		}
-		go func() {
-			_, _ = c.Put(t.Context(), findKey(), "", nil) // Its response shows that the get has arrived.
-			cancel()
-		}()
+		close(isHeld)
 		return nil
 	}, client.WithDefaultTimeout(time.Minute))
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-isHeld
+		_, _ = c.Put(t.Context(), findKey(), "", nil) // Its response shows that the get has arrived.
+		cancel()
+	}()
 	_, err := c.Get(ctx, findKey(), "")
 	if !strings.Contains(fmt.Sprint(err), "is running, and the request still waits there") {
 		t.Errorf("the error is %v, expected it to say that the node is running", err)
