@@ -84,7 +84,7 @@ The simulator's new mode `-impairments` then found four gaps:
 
 - A fault is known 8 to 14 s after it starts, or after two nodes first share a partition. A stop under `--quorum-wait` still asks the primaries, and has no such delay.
 - A refusal of connections needs two watchers that hear the node, so a cut link to one of them hides it.
-- A move for the spread considers only the most crowded voter. If the only better node is cut from another voter of the same rack, it waits (by reading).
+- Beside a cut link, a spread that [needs two moves](bugs/cut-link-cost-rack-spread.md#what-is-left) is not reached.
 - A full node sheds more than it has to. A fourth node joined three that had long been full, with 24 partitions of 13 MiB. All took writes 6 s later, but after 38 copies,
   and 6 more followed. One quorum stayed in one rack, because the only node of the third rack was over 90% full.
 - Below cluster version 6 no link is monitored, because older nodes answer no probe of a peer.

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -278,4 +281,28 @@ func TestFailureOfMostDialsCutsOffNoNode(t *testing.T) {
 	if status := c.getStatus(); status.PartitionsUnderReplicated != 0 {
 		t.Errorf("status is {%v}, expected no under-replicated partition", status)
 	}
+}
+
+// checkSpreadBesideCutLink cuts the only node of rack-2 from node-0, so that a partition spans all racks only without node-0.
+func checkSpreadBesideCutLink(t *testing.T, nodeCount int) error {
+	c := startCluster(t, nodeCount, 3, 36, view.Options{})
+	c.cutLinks(c.nodes[0], time.Hour, c.nodes[2])
+	c.runFor(5 * time.Minute)
+	c.requireQuiet()
+	for index := range 36 {
+		if voters := c.listVoters(index); slices.Contains(voters, c.nodes[0]) || !slices.Contains(voters, c.nodes[2]) {
+			return fmt.Errorf("the voters of partition %d are on %v, expected node-2 and not node-0", index,
+				c.leader.nodes.ListNames(c.getPartition(index).Voters))
+		}
+	}
+	return nil
+}
+
+func TestSpreadMoveReplacesVoterWithCutLink(t *testing.T) {
+	testutil.RequireNoError(t, checkSpreadBesideCutLink(t, 4))
+}
+
+// With two voters in rack-1, the replacement of node-0 improves nothing by itself, and node-2 can take no replica before it.
+func TestSpreadThatNeedsTwoMovesBesideCutLink(t *testing.T) {
+	knownbug.ExpectFailure(t, checkSpreadBesideCutLink(t, 5))
 }

@@ -130,19 +130,25 @@ func (t Topology) IsEquivalent(other Topology, replicaCount int) bool {
 }
 
 // FindCrowded returns the index of a replica that can move to a node at which it is less crowded, or else -1. Of several it
-// returns the most crowded, and then the most loaded.
+// returns the most crowded, then an impaired one, whose cut link may rule out the target, and then the most loaded.
 func (t Topology) FindCrowded(replicas []*Node) int {
 	crowded, highest := -1, 0
 	for index, n := range replicas {
 		crowding := MeasureCrowding(replicas, n, n)
-		isWorse := crowding > highest ||
-			crowded >= 0 && crowding == highest && compareReplicaLoads(n, replicas[crowded]) > 0
+		isWorse := crowding > highest || crowded >= 0 && crowding == highest && shouldMoveBefore(n, replicas[crowded])
 		if isWorse && (t.usesZones || crowding%zoneCrowding > 0) &&
 			slices.ContainsFunc(t.zones, func(z zoneSize) bool { return t.reducesCrowding(z, replicas, n, crowding) }) {
 			crowded, highest = index, crowding
 		}
 	}
 	return crowded
+}
+
+func shouldMoveBefore(a, b *Node) bool {
+	if a.IsImpaired != b.IsImpaired {
+		return a.IsImpaired
+	}
+	return compareReplicaLoads(a, b) > 0
 }
 
 // reducesCrowding reports whether z has a free node at which the replica on moved would have less than crowding.
