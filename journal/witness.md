@@ -105,6 +105,9 @@ A failover that needs a rebooted voter beside a dead one took 3.1 s instead of 2
 |---|---|
 | A fixed delay of 2 ms, which a primary skipped after any win of the witness | The closed loop of `tracking-large` fell from 101,000; 98,000; 97,000 to 74,000; 68,000; 71,000. On busy nodes the last voter is often 2 ms late. The delay now follows the quorum's own time |
 | "No failover waits any more, so the waits can go" | They stay for cluster versions 4 and 5, and for a manager that may have lost marks. A leader cannot tell that from a power loss of the site |
+| A member that has followed a leader for 5 s has complete marks | [Not after a restore](bugs/restored-manager-trusted-its-marks.md). Only a heartbeat to the present leader counts |
+| An original can resume if its clone has reported no activation | [The clone's longer WAL then meets the original's marks](bugs/unreported-clone-met-marks-of-original.md) |
+| A committed finalization enables the witness | [Not in a quorum that is cut off](bugs/finalization-succeeded-without-quorum.md) |
 | "The leader can answer each node every 28 ms" | That is its whole packet rate on a small machine. It takes half |
 | The witness may accept any admitted process | A copy's mark could then be met by its original's longer WAL. The activation must be recorded first |
 

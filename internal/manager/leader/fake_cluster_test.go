@@ -121,6 +121,12 @@ func (c *fakeCluster) sendHeartbeat(n *fakeNode) {
 	}
 	n.heartbeatTime = c.now
 	c.leader.HandleHeartbeat(c.now, proto.CloneOf(n.heartbeat), func(response *wire.HeartbeatResponse) {
+		if response.Admission == wire.Admission_ADMISSION_RESTART_REQUIRED && response.Incarnation == n.heartbeat.Incarnation {
+			c.deliveries = append(c.deliveries, func() {
+				c.killNodes(n)
+				c.startNodes(n)
+			})
+		}
 		if n.response = response; response.Admission != wire.Admission_ADMISSION_ADMITTED || response.Incarnation != n.heartbeat.Incarnation {
 			return
 		}

@@ -110,5 +110,12 @@ func (l *Leader) ListNeededNodesBelow(version id.ClusterVersion) (names []string
 	return l.registry.ListNeededVotersBelow(version)
 }
 
+// ListUnconfirmedNodes returns the names of the unreachable nodes without which a partition has no quorum that has reported cluster
+// version 6 to this Leader. isKnown is false while the reports of reachable nodes can complete a partition's quorum.
+func (l *Leader) ListUnconfirmedNodes() (names []string, isKnown bool) {
+	names, isKnown = l.registry.ListUnconfirmedVoters()
+	return names, isKnown && l.isLoaded
+}
+
 // CountAttempts returns the number of reconfigurations in flight at the last Flush.
 func (l *Leader) CountAttempts() int { return l.window.CountUsedSlots() }

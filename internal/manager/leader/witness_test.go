@@ -77,3 +77,35 @@ func TestWitnessWorkIsBoundedAtFullSize(t *testing.T) {
 		t.Error("expected one request in each interval, at most 500 commits, and a round of at most two intervals for each node")
 	}
 }
+
+// The clone may have become active and written a longer WAL, which would meet every later mark of the original's process.
+func TestOriginalRestartsAfterAdmissionOfUnreportedClone(t *testing.T) {
+	for name, isStoreReplaced := range map[string]bool{"current store": false, "former store": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startWitnessCluster(t, 3)
+			original := c.nodes[0]
+			original.isMuted = true
+			clone := c.cloneProcess(original)
+			testutil.RequireValue(t, "the admission of the clone", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_ADMITTED)
+			clone.AdmissionNumber = c.state.GetNodeRecord(original.getID()).AdmissionNumber
+			if isStoreReplaced {
+				empty := c.cloneProcess(original)
+				empty.StoreId, empty.ClusterId, empty.ActivatedIncarnations = clone.StoreId+1, 0, nil
+				testutil.RequireValue(t, "the admission of the empty directory", c.awaitVerdict(empty, time.Minute), wire.Admission_ADMISSION_ADMITTED)
+			}
+			c.replaceLeader()
+			testutil.RequireValue(t, "the admission of the active original",
+				c.awaitVerdict(original.heartbeat, time.Minute), wire.Admission_ADMISSION_RESTART_REQUIRED)
+			original.isMuted = false
+			c.killNodes(original)
+			c.startNodes(original)
+			original.heartbeat.ActivatedIncarnations = append(original.heartbeat.ActivatedIncarnations, original.heartbeat.Incarnation)
+			c.runUntil(time.Minute, "the original is admitted", func() bool { return original.heartbeat.Active })
+			c.runFor(2 * time.Second)
+			c.killNodes(original)
+			clone.Active, clone.DurablePosition = true, 1<<40
+			clone.ActivatedIncarnations = append(clone.ActivatedIncarnations, clone.Incarnation)
+			testutil.RequireValue(t, "the admission of the active clone", c.awaitVerdict(clone, time.Hour), wire.Admission_ADMISSION_STORE_QUARANTINED)
+		})
+	}
+}

@@ -18,7 +18,7 @@ const maxNamedServerCount = 10
 func (m *Member) finalizeUpgrade() (adminResult, error) {
 	const version = id.NewestClusterVersion
 	if m.state.GetClusterVersion() >= version {
-		return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: uint32(version)}, nil
+		return m.confirmFinalization(version)
 	}
 	if m.consensus.GetClusterVersion() < version && !m.term.hasProposedVersion {
 		names, isKnown := m.term.leader.ListNodesBelow(version)
@@ -39,6 +39,20 @@ func (m *Member) finalizeUpgrade() (adminResult, error) {
 		m.term.leader.ProposeFinalization(version)
 	}
 	return nil, fmt.Errorf("%w: cluster version %d is not committed yet", consensus.ErrInProgress, version)
+}
+
+// confirmFinalization succeeds once a quorum of each partition has the committed version. A quorum that is cut off without it
+// would commit without the witness.
+func (m *Member) confirmFinalization(version id.ClusterVersion) (adminResult, error) {
+	switch names, isKnown := m.term.leader.ListUnconfirmedNodes(); {
+	case !isKnown:
+		return nil, fmt.Errorf("%w: cluster version %d is committed, but a partition's quorum has not confirmed it yet", consensus.ErrInProgress, version)
+	case len(names) > 0:
+		return nil, fmt.Errorf("cluster version %d is committed, but a partition's quorum needs unreachable nodes that have not confirmed it: %d, including %q; "+
+			"restore or clone no volume until they are back or removed, and this command succeeds", version, len(names), names[:min(len(names), maxNamedServerCount)])
+	default:
+		return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: uint32(version)}, nil
+	}
 }
 
 // storeCommittedVersion follows each change of the state, and precedes any use of the formats that it permits.

@@ -60,7 +60,6 @@ func (m *Member) startLeading(number uint64) {
 	m.term.paddedUntil = map[id.Node]time.Duration{}
 	options := m.config.Options
 	options.ClusterVersion = m.consensus.GetClusterVersion()
-	options.HasCompleteMarks = m.continuity.hasCompleteMarks(m.now)
 	m.term.leader = leader.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
 	nodes := m.getNodes().sorted
 	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {

@@ -80,10 +80,13 @@ func (ad *Admitter) isClaimConfirmed(n *view.Node, c *view.Claim, heartbeat *wir
 // DecideAdmission changes no record, so a refused process and a delayed heartbeat have no effect on the cluster.
 func (ad *Admitter) DecideAdmission(heartbeat *wire.Heartbeat) Decision {
 	decided := ad.decideProcess(heartbeat)
-	if decided == admitted && missedSuspicion(ad.nodes.GetNode(id.Node(heartbeat.NodeId)), heartbeat) {
+	if decided != admitted {
+		return decided
+	}
+	if n := ad.nodes.GetNode(id.Node(heartbeat.NodeId)); missedSuspicion(n, heartbeat) || isSuperseded(n, heartbeat) {
 		return makeVerdict(wire.Admission_ADMISSION_RESTART_REQUIRED, "a copy of the data directory has run in its place")
 	}
-	return decided
+	return admitted
 }
 
 func (ad *Admitter) decideProcess(heartbeat *wire.Heartbeat) Decision {

@@ -49,3 +49,30 @@ func (rg *Registry) ListNeededVotersBelow(version id.ClusterVersion) []string {
 	}
 	return slices.Sorted(maps.Keys(needed))
 }
+
+// ListUnconfirmedVoters implements Leader.ListUnconfirmedNodes.
+func (rg *Registry) ListUnconfirmedVoters() (names []string, isKnown bool) {
+	// A node's mark is complete once its active process has reported cluster version 6.
+	hasConfirmed := func(m state.Member) bool {
+		n := rg.nodes.GetNode(m.Node)
+		return n.HasCompleteMark && n.HoldsStore(m.Store)
+	}
+	mayConfirm := func(m state.Member) bool { return hasConfirmed(m) || rg.nodes.IsReachable(m) }
+	needed := map[string]bool{}
+	for _, t := range rg.tables.All {
+		for _, p := range t.Partitions {
+			if p.HasQuorum(hasConfirmed) {
+				continue
+			}
+			if p.HasQuorum(mayConfirm) {
+				return nil, false
+			}
+			for _, m := range slices.Concat(p.Voters, p.PendingVoters) {
+				if n := rg.nodes.GetNode(m.Node); !mayConfirm(m) && !n.Condition.IsRemoved {
+					needed[n.GetName()] = true
+				}
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(needed)), true
+}

@@ -175,7 +175,6 @@ func (rg *Registry) LoadNodes() {
 		n.IsActive = true
 		n.UnreachableSince = rg.term.Now - time.Duration(n.Record.UnreachableDuration)
 		n.CommittedHighWaterMark = n.Record.HighWaterMark
-		n.HasCompleteMark = rg.term.Options.HasCompleteMarks && !n.Record.Down
 		n.PrimaryWeight = weight.DecodeWeight(n.Record.PrimaryWeight)
 		loadRestartWait(n)
 		rg.nodes.RefreshNode(n)

@@ -129,6 +129,9 @@ func (rg *Registry) switchStore(n *view.Node, store uint64) {
 		previous := ensureHistory(n)
 		previous.Former = true
 		previous.FinalHighWaterMark = r.HighWaterMark
+		if rg.term.State.GetClusterVersion() >= id.ClusterVersion6 {
+			previous.FinalAdmissionNumber = r.AdmissionNumber
+		}
 		r.PreviousStores = append(r.PreviousStores, r.StoreId)
 	}
 	if r.Removed {
@@ -139,7 +142,7 @@ func (rg *Registry) switchStore(n *view.Node, store uint64) {
 	current := ensureHistory(n)
 	r.HighWaterMark = current.FinalHighWaterMark
 	current.Former = false
-	current.FinalHighWaterMark = 0
+	current.FinalHighWaterMark, current.FinalAdmissionNumber = 0, 0
 	r.PreviousStores = slices.DeleteFunc(r.PreviousStores, func(previous uint64) bool { return previous == store })
 	n.ReplicaCommands, n.HasCompleteMark = nil, false
 	rg.trimFormerStores(n)
@@ -176,4 +179,15 @@ func (rg *Registry) ListStores(n *view.Node) []id.Store {
 func missedSuspicion(n *view.Node, heartbeat *wire.Heartbeat) bool {
 	return heartbeat.Active && n.FindHistory(heartbeat.StoreId).GetSuspected() &&
 		heartbeat.AdmissionNumber != n.Record.AdmissionNumber
+}
+
+// isSuperseded reports whether another process was admitted on the sender's store after the sender became active. Its directory
+// may have grown without a report, and would then meet the sender's later marks. Only a new incarnation tells the two apart.
+func isSuperseded(n *view.Node, heartbeat *wire.Heartbeat) bool {
+	r := n.Record
+	latestNumber := r.AdmissionNumber
+	if heartbeat.StoreId != r.StoreId {
+		latestNumber = n.FindHistory(heartbeat.StoreId).GetFinalAdmissionNumber()
+	}
+	return heartbeat.Active && heartbeat.Incarnation != r.Incarnation && heartbeat.AdmissionNumber < latestNumber
 }

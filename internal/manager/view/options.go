@@ -16,8 +16,6 @@ type Options struct {
 	// ClusterVersion is the version in the member's directory, which the first command commits. It defaults to the
 	// newest.
 	ClusterVersion id.ClusterVersion
-	// HasCompleteMarks gives Node.HasCompleteMark to every node that is up at the start of the term.
-	HasCompleteMarks bool
 	// BootstrapPartitionCount, if not 0, creates the table "default" once BootstrapNodeCount nodes are up.
 	BootstrapPartitionCount int
 	// BootstrapReplicaCount defaults to 3.

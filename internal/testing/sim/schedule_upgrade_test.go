@@ -103,3 +103,31 @@ func TestFinalizationDoesNotFollowStatusWithOldVersion(t *testing.T) {
 		})
 	}
 }
+
+// The two voters would commit without the witness, beside a clone of either.
+func TestFinalizationSucceedsOnlyOnceEachQuorumHasIt(t *testing.T) {
+	for name, cutDuration := range map[string]time.Duration{"just cut off": 0, "declared down": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion5 }, func(s *script) {
+				s.runFor(3 * time.Second)
+				hasSucceeded := false
+				finalize := func() {
+					s.operator.callAdminThrough(s.secondaries[1], "FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{}, func([]byte) { hasSucceeded = true })
+				}
+				isCutOff := func(m *machine) bool { return m == s.primary.machine || m == s.secondaries[0].machine }
+				s.dropMessages(func(from, to *machine, _ any) bool { return isCutOff(from) != isCutOff(to) })
+				s.runFor(cutDuration)
+				for range 2 {
+					finalize()
+					s.runFor(5 * time.Second)
+				}
+				if hasSucceeded {
+					s.reportViolation("the finalization has succeeded, but the primary has cluster version %d", s.primary.core.GetClusterVersion())
+				}
+				s.dropMessages(func(from, to *machine, _ any) bool { return from == s.primary.machine || to == s.primary.machine })
+				s.repeatUntil("the finalization succeeds with one voter cut off", finalize, func() bool { return hasSucceeded })
+				s.dropMessages()
+			})
+		})
+	}
+}

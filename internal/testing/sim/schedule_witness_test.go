@@ -217,24 +217,63 @@ func TestSilentOrStalledVoterDelaysRequestsOnlyBriefly(t *testing.T) {
 	}
 }
 
-// The bound allows for the election, the admission and promotion.HolderTimeout.
+// The bounds allow for the admission and promotion.HolderTimeout. A leader that has not heard from the previous process adds
+// nodes.UnprovenRestartTimeout.
 func TestRebootThatMeetsCompleteMarkShortensWait(t *testing.T) {
-	for name, losesLeader := range map[string]bool{"same leader": false, "next leader": true} {
+	for name, test := range map[string]struct {
+		losesLeader bool
+		timeout     time.Duration
+	}{"same leader": {false, 5 * time.Second}, "next leader": {true, 22 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			runScriptWithThreeMembers(t, 3, func(s *script) {
 				s.runFor(6 * time.Second)
 				s.stopNodes(s.secondaries[1])
 				s.commitWrite()
-				if losesLeader {
+				if test.losesLeader {
 					s.findLeader().stopProcess(true)
 				}
 				s.primary.stopProcess(true)
 				s.runFor(5 * time.Second)
 				s.startNodes(s.primary)
-				s.requireWriteWithin(s.now, 5*time.Second)
+				s.requireWriteWithin(s.now, test.timeout)
 			})
 		})
 	}
+}
+
+// The restored manager hears no node, so it declares none down.
+func TestNextLeaderOfRestoredManagerWaitsForHolder(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		s.stopNodes(lagging)
+		s.runFor(3 * time.Second)
+		image := rolledBack.captureImage()
+		var restoreFunctions []func()
+		for _, m := range s.managers {
+			files := m.device.files.Clone()
+			restoreFunctions = append(restoreFunctions, func() { m.device.restoreLog(files, restoreBlocks) })
+		}
+		s.commitWrite()
+		for _, m := range s.managers {
+			m.stopProcess(true)
+		}
+		s.stopNodes(holder)
+		s.restoreImageUnseen(rolledBack, image, restoreBlocks)
+		s.injector.hasLostMarks = true
+		for index, m := range s.managers {
+			restoreFunctions[index]()
+			m.startMachine()
+		}
+		s.runFor(15 * time.Second)
+		s.findLeader().stopProcess(false)
+		s.runFor(3 * time.Second)
+		s.requireNoNewPrimary(func() {
+			s.startNodes(rolledBack, lagging)
+			s.runFor(19 * time.Second)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
+	})
 }
 
 // The nodes are cut off from the manager before it finalizes the upgrade, and commit a write without its marks.

@@ -32,7 +32,10 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/primary.go", " && !p.witness.isManagerLate()", "",
 	}}},
 	{name: "restored-manager-trusts-marks", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
-		"manager/nodes/heartbeat.go", "rg.term.Options.HasCompleteMarks && !n.Record.Down", "true",
+		"manager/nodes/heartbeat.go", "loadRestartWait(n)", "loadRestartWait(n)\nn.HasCompleteMark = true",
+	}}},
+	{name: "original-resumes-after-clone", test: "TestOriginalRestartsAfterAdmissionOfUnreportedClone", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/admission.go", " || isSuperseded(n, heartbeat)", "",
 	}}},
 	{name: "mark-is-complete-before-version-6", test: "TestRollbackOfWriteFromBeforeFinalizationWaitsForHolder", edits: []edit{{
 		"manager/nodes/store_history.go", "n.HasCompleteMark || heartbeat.NeedsWitness", "true",

@@ -761,9 +761,11 @@ type StoreHistory struct {
 	HasRecentMark bool `protobuf:"varint,7,opt,name=has_recent_mark,json=hasRecentMark,proto3" json:"has_recent_mark,omitempty"`
 	// From cluster version 5 on: a suspected directory may have become active, and no process has reported its activation since.
 	// That directory may have acknowledged entries that neither incarnation nor the high-water mark shows.
-	Suspected     bool `protobuf:"varint,8,opt,name=suspected,proto3" json:"suspected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Suspected bool `protobuf:"varint,8,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// With former, from cluster version 6 on: the admission number of the store's last process.
+	FinalAdmissionNumber uint64 `protobuf:"varint,9,opt,name=final_admission_number,json=finalAdmissionNumber,proto3" json:"final_admission_number,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreHistory) Reset() {
@@ -850,6 +852,13 @@ func (x *StoreHistory) GetSuspected() bool {
 		return x.Suspected
 	}
 	return false
+}
+
+func (x *StoreHistory) GetFinalAdmissionNumber() uint64 {
+	if x != nil {
+		return x.FinalAdmissionNumber
+	}
+	return 0
 }
 
 type ProcessStart struct {
@@ -1482,7 +1491,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
 	"SealedWait\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x120\n" +
-	"\x14end_contact_duration\x18\x02 \x01(\x03R\x12endContactDuration\"\xad\x02\n" +
+	"\x14end_contact_duration\x18\x02 \x01(\x03R\x12endContactDuration\"\xe3\x02\n" +
 	"\fStoreHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1491,7 +1500,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x15final_high_water_mark\x18\x05 \x01(\x04R\x12finalHighWaterMark\x125\n" +
 	"\x06starts\x18\x06 \x03(\v2\x1d.keelson.wire.v1.ProcessStartR\x06starts\x12&\n" +
 	"\x0fhas_recent_mark\x18\a \x01(\bR\rhasRecentMark\x12\x1c\n" +
-	"\tsuspected\x18\b \x01(\bR\tsuspected\"L\n" +
+	"\tsuspected\x18\b \x01(\bR\tsuspected\x124\n" +
+	"\x16final_admission_number\x18\t \x01(\x04R\x14finalAdmissionNumber\"L\n" +
 	"\fProcessStart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xec\x01\n" +

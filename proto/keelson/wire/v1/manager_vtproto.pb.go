@@ -702,6 +702,11 @@ func (m *StoreHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FinalAdmissionNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalAdmissionNumber))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Suspected {
 		i--
 		if m.Suspected {
@@ -1579,6 +1584,9 @@ func (m *StoreHistory) SizeVT() (n int) {
 	}
 	if m.Suspected {
 		n += 2
+	}
+	if m.FinalAdmissionNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinalAdmissionNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3689,6 +3697,25 @@ func (m *StoreHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Suspected = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalAdmissionNumber", wireType)
+			}
+			m.FinalAdmissionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinalAdmissionNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6816,6 +6843,25 @@ func (m *StoreHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Suspected = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalAdmissionNumber", wireType)
+			}
+			m.FinalAdmissionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinalAdmissionNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
