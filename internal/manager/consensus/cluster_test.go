@@ -73,6 +73,8 @@ type testProcess struct {
 	checkpoint           *Checkpoint
 	// syncDelay is added to each sync, and receiveDelay to each message to the process.
 	syncDelay, receiveDelay time.Duration
+	// linkDelay is added to each message from and to the process.
+	linkDelay time.Duration
 
 	group    *wire.Group
 	commands []string
@@ -190,7 +192,7 @@ func (p *testProcess) Release(before id.Position) { p.disk.first = int(before / 
 
 func (p *testProcess) SendConsensus(address string, message *wire.ConsensusMessage) bool {
 	c := p.cluster
-	sent := testMessage{deliverAt: c.now + stepDuration, from: p.address, to: address, payload: mustGet(message.MarshalVT())}
+	sent := testMessage{deliverAt: c.now + stepDuration + p.linkDelay, from: p.address, to: address, payload: mustGet(message.MarshalVT())}
 	if !p.isolated && address != p.cutAddress && c.random.Float64() >= c.lossRate {
 		c.inFlight = append(c.inFlight, sent)
 	}
@@ -264,7 +266,7 @@ func (c *testCluster) runStep() {
 		index := slices.IndexFunc(c.processes, func(p *testProcess) bool { return p.address == sent.to })
 		switch {
 		case index < 0 || c.processes[index].member == nil || c.processes[index].isolated:
-		case c.now < sent.deliverAt+c.processes[index].receiveDelay || c.processes[index].paused:
+		case c.now < sent.deliverAt+c.processes[index].receiveDelay+c.processes[index].linkDelay || c.processes[index].paused:
 			c.inFlight = append(c.inFlight, sent)
 		default:
 			message := &wire.ConsensusMessage{}

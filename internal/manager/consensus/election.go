@@ -64,6 +64,8 @@ type election struct {
 	resigning      bool
 	nodesReachable bool
 	isolatedAt     time.Duration
+	// nextDistanceTransferTime limits the attempts of a distant leader, because a pending transfer refuses proposals.
+	nextDistanceTransferTime time.Duration
 }
 
 // GetDeadline returns the time of the next Tick.
@@ -243,6 +245,10 @@ func (e *election) maybeTransferLeadership() {
 		e.slowWrites = slowWriteSeries{}
 		reason = "the disk is slower than those of the followers"
 		isEligible = func(candidate *peer, _ uint64) bool { return candidate.memberID == successor }
+	case e.mayBeDistant() && e.chooseSuccessor(e.isNearQuorum) != raft.None:
+		e.nextDistanceTransferTime = e.now + successorDuration
+		reason = "a member in another zone is nearer to a quorum"
+		isEligible = e.isNearQuorum
 	default:
 		return
 	}

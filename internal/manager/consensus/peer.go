@@ -46,6 +46,8 @@ type peer struct {
 	status      *wire.MemberStatus
 	statusUntil time.Duration
 
+	roundTrip roundTripMeter
+
 	assembler assembler
 	// queue holds the fragments of large messages that the network has not accepted yet.
 	queue            []*wire.Fragment
@@ -58,12 +60,19 @@ func (p *peer) discardStatus(now time.Duration) {
 	p.statusUntil = 0
 }
 
+// isHealthySuccessor reports whether the peer has no fault that would make it a worse leader.
+func (p *peer) isHealthySuccessor() bool {
+	return p.nodesReachable && !p.isLogStalled && len(p.silentAddresses) == 0
+}
+
 // peerTable holds the peers, and judges which members are reachable.
 type peerTable struct {
 	*memberState
 	known []*peer
 	// silentAddresses is the value of ConsensusMessage.SilentAddresses. Each change replaces it.
 	silentAddresses []string
+	// quorumRoundTrip is the value of ConsensusMessage.QuorumRoundTrip.
+	quorumRoundTrip time.Duration
 }
 
 func (t *peerTable) ensurePeer(address string) *peer {
@@ -119,6 +128,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.contactUntil = now + reachableTimeout
 	from.warnings, from.zone, from.certificate = message.Warnings, message.Zone, message.Certificate
 	from.isLogStalled, from.silentAddresses, from.silentTickCount = message.LogStalled, message.SilentAddresses, 0
+	from.roundTrip.recordMessage(now, message)
 	from.maxClusterVersion = id.ClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.log.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)

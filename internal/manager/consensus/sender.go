@@ -56,7 +56,7 @@ func (s *sender) sendRaftMessage(message *raftpb.Message) {
 }
 
 func (s *sender) sendFragment(to *peer, fragment *wire.Fragment) bool {
-	message := s.newMessage()
+	message := s.newTimedMessage(to)
 	message.Raft = fragment
 	return s.config.Network.SendConsensus(to.address, message)
 }

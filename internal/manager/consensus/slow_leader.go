@@ -30,7 +30,7 @@ func (e *election) recordCommit(commitIndex uint64) {
 	}
 	if e.isDiskSlow() {
 		e.slowWrites.successor = e.chooseSuccessor(func(candidate *peer, matchIndex uint64) bool {
-			return matchIndex >= commitIndex && candidate.nodesReachable && len(candidate.silentAddresses) == 0
+			return matchIndex >= commitIndex && candidate.isHealthySuccessor()
 		})
 	}
 }

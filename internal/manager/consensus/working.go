@@ -32,6 +32,9 @@ func (m *Member) monitorPeers() {
 	// Only voters get the followers' messages, so silence is no evidence for a learner.
 	isVoter := findSlot(m.membership, m.config.Address).GetVoter()
 	m.peers.silentAddresses = nil
+	if m.tickCount%roundTripTickCount == 0 {
+		m.peers.updateRoundTrips()
+	}
 	for _, slot := range m.membership.Slots {
 		if slot.Address == m.config.Address {
 			continue
@@ -49,7 +52,7 @@ func (m *Member) monitorPeers() {
 			m.peers.silentAddresses = append(m.peers.silentAddresses, slot.Address)
 		}
 		if m.tickCount%greetingTickCount == 0 && m.leaderTerm == 0 && slot.MemberId != m.raft.BasicStatus().Lead {
-			m.config.Network.SendConsensus(slot.Address, m.sender.newMessage())
+			m.config.Network.SendConsensus(slot.Address, m.sender.newTimedMessage(other))
 		}
 	}
 }

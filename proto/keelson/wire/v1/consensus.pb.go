@@ -505,6 +505,12 @@ type ConsensusMessage struct {
 	LogStalled bool `protobuf:"varint,190,opt,name=log_stalled,json=logStalled,proto3" json:"log_stalled,omitempty"`
 	// From cluster version 6 on: the voters from which the sender has received nothing for seconds.
 	SilentAddresses []string `protobuf:"bytes,191,rep,name=silent_addresses,json=silentAddresses,proto3" json:"silent_addresses,omitempty"`
+	// The next three are in nanoseconds, and 0 if unknown or if the sender has no zone. send_time is the sender's monotonic time.
+	SendTime int64 `protobuf:"varint,192,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The latest send_time from the receiver, plus the time since its arrival.
+	EchoTime int64 `protobuf:"varint,193,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
+	// The sender's round trip to its nearest quorum of voters.
+	QuorumRoundTrip int64 `protobuf:"varint,194,opt,name=quorum_round_trip,json=quorumRoundTrip,proto3" json:"quorum_round_trip,omitempty"`
 	// A raftpb.Message.
 	Raft          *Fragment      `protobuf:"bytes,8,opt,name=raft,proto3" json:"raft,omitempty"`
 	StatusRequest *StatusRequest `protobuf:"bytes,9,opt,name=status_request,json=statusRequest,proto3" json:"status_request,omitempty"`
@@ -624,6 +630,27 @@ func (x *ConsensusMessage) GetSilentAddresses() []string {
 		return x.SilentAddresses
 	}
 	return nil
+}
+
+func (x *ConsensusMessage) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *ConsensusMessage) GetEchoTime() int64 {
+	if x != nil {
+		return x.EchoTime
+	}
+	return 0
+}
+
+func (x *ConsensusMessage) GetQuorumRoundTrip() int64 {
+	if x != nil {
+		return x.QuorumRoundTrip
+	}
+	return 0
 }
 
 func (x *ConsensusMessage) GetRaft() *Fragment {
@@ -930,7 +957,7 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xcb\x06\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb4\a\n" +
 	"\x10ConsensusMessage\x12\x1a\n" +
 	"\bwarnings\x18< \x03(\tR\bwarnings\x12D\n" +
 	"\vcertificate\x18= \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x12\x18\n" +
@@ -944,7 +971,10 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x0fnodes_reachable\x18\a \x01(\bR\x0enodesReachable\x12 \n" +
 	"\vlog_stalled\x18\xbe\x01 \x01(\bR\n" +
 	"logStalled\x12*\n" +
-	"\x10silent_addresses\x18\xbf\x01 \x03(\tR\x0fsilentAddresses\x12-\n" +
+	"\x10silent_addresses\x18\xbf\x01 \x03(\tR\x0fsilentAddresses\x12\x1c\n" +
+	"\tsend_time\x18\xc0\x01 \x01(\x03R\bsendTime\x12\x1c\n" +
+	"\techo_time\x18\xc1\x01 \x01(\x03R\bechoTime\x12+\n" +
+	"\x11quorum_round_trip\x18\xc2\x01 \x01(\x03R\x0fquorumRoundTrip\x12-\n" +
 	"\x04raft\x18\b \x01(\v2\x19.keelson.wire.v1.FragmentR\x04raft\x12E\n" +
 	"\x0estatus_request\x18\t \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\rstatusRequest\x125\n" +
 	"\x06status\x18\n" +

@@ -466,6 +466,27 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuorumRoundTrip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumRoundTrip))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.EchoTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTime))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.SendTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTime))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.SilentAddresses) > 0 {
 		for iNdEx := len(m.SilentAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SilentAddresses[iNdEx])
@@ -1057,6 +1078,15 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SendTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SendTime))
+	}
+	if m.EchoTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoTime))
+	}
+	if m.QuorumRoundTrip != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuorumRoundTrip))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2615,6 +2645,63 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SilentAddresses = append(m.SilentAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 193:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTime", wireType)
+			}
+			m.EchoTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 194:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTrip", wireType)
+			}
+			m.QuorumRoundTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuorumRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4558,6 +4645,63 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SilentAddresses = append(m.SilentAddresses, stringValue)
 			iNdEx = postIndex
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 193:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTime", wireType)
+			}
+			m.EchoTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 194:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTrip", wireType)
+			}
+			m.QuorumRoundTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuorumRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+const distantLinkDelay = 20 * time.Millisecond
+
+// startClusterInZones gives each member its own zone.
+func startClusterInZones(t *testing.T, memberCount int) *testCluster {
+	c := startCluster(t, memberCount)
+	for _, p := range c.processes {
+		p.member.config.Zone = p.address
+	}
+	return c
+}
+
+func TestLeadershipLeavesDistantZoneOnce(t *testing.T) {
+	for _, memberCount := range []int{3, 5} {
+		c := startClusterInZones(t, memberCount)
+		distant, termCount := c.findLeader(), len(c.leaders)
+		distant.linkDelay = distantLinkDelay
+		if memberCount == 5 {
+			c.listFollowers()[0].linkDelay = distantLinkDelay
+		}
+		c.proposeFor(12*time.Second, 100*time.Millisecond)
+		testutil.RequireValue(t, "the link delay of the leader", c.waitForLeader(time.Second).linkDelay, 0)
+		c.proposeFor(time.Minute, 100*time.Millisecond)
+		testutil.RequireValue(t, "the number of terms", len(c.leaders), termCount+1)
+	}
+}
+
+func TestLeadershipStaysWithoutNearerQuorum(t *testing.T) {
+	for name, injectFault := range map[string]func(c *testCluster, leader *testProcess, followers []*testProcess){
+		"all zones are distant": func(_ *testCluster, leader *testProcess, followers []*testProcess) {
+			leader.linkDelay, followers[0].linkDelay, followers[1].linkDelay = distantLinkDelay, distantLinkDelay/2, distantLinkDelay/2
+		},
+		"a near member is down": func(c *testCluster, leader *testProcess, followers []*testProcess) {
+			leader.linkDelay = distantLinkDelay
+			c.runFor(5 * time.Second)
+			followers[0].killMember()
+		},
+		"the members share a zone": func(_ *testCluster, leader *testProcess, followers []*testProcess) {
+			leader.linkDelay = distantLinkDelay
+			followers[0].member.config.Zone, followers[1].member.config.Zone = leader.address, leader.address
+		},
+		"the leader is usually busy": func(c *testCluster, leader *testProcess, _ []*testProcess) {
+			for range 20 {
+				leader.receiveDelay = 100 * time.Millisecond
+				c.runFor(2 * time.Second)
+				leader.receiveDelay = 0
+				c.runFor(200 * time.Millisecond)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterInZones(t, 3)
+			termCount := len(c.leaders)
+			injectFault(c, c.findLeader(), c.listFollowers())
+			c.proposeFor(40*time.Second, 100*time.Millisecond)
+			testutil.RequireValue(t, "the number of terms", len(c.leaders), termCount)
+		})
+	}
+}
