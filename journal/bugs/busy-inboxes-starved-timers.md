@@ -10,14 +10,14 @@ a timer, a request's timeout and an acknowledged message had not run after 60 s,
 **A wrong guess.** "The schedule waits" was first the length of the pool's list of queues. The first release resumes every queue, which empties that list, so only one workflow yielded in each batch of results.
 A pool now counts as contended for one sweep interval after that.
 
-**A further independent test** starved the type with residents, and with three periodic timers on each workflow. Due timers now return to the schedule too. A workflow with a `Run` function or a waiting call continues without its permit.
+**A further independent test** starved the type with residents, and with three periodic timers on each workflow. Due timers now return to the schedule too. A workflow with a waiting call continues without its permit.
 
 **A third test broke that change in three ways.**
 
 | Find | Cause | Fix |
 |---|---|---|
 | A due timer never ran | Its step had a conflict, and the yield took it for handled | Only a committed step yields |
-| 12,000 timers of residents started at once, and half timed out | Residents took no permit at all | Only their messages take none, which never waited for one |
+| 12,000 timers of residents started at once, and half timed out | Residents took no permit at all | Only their messages take none, which never waited for one. They yield like others: continuing without a permit restarted 6,726 `Run` functions with five timers each |
 | Other timers still starved | A timer behind a long inbox returned to the schedule, and took the next permit for a message | With messages left, only the wake entry returns |
 
 **Cost.** In a backlog, a workflow with several messages writes its control record once more each second. Without a backlog, the check is one comparison for each step.

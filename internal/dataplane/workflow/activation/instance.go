@@ -146,9 +146,9 @@ func (w *Instance) yieldPermit(timer record.Timer) (hasYielded bool) {
 	}
 	w.pool.ReleasePermit(&w.permit)
 	next := w.Control
-	staysInMemory := w.isBusy() || w.calls.getFirst() != nil || w.needsRun()
+	continuesAnyway := w.step != nil || w.isSuspended || w.waitLink.IsLinked() || w.calls.getFirst() != nil || w.needsRun()
 	hasTimer := slices.ContainsFunc(w.timers.due, func(due record.Timer) bool { return due != timer })
-	if staysInMemory || next.InboxTail == 0 && !hasTimer || next.HasFailures() || w.isBlocked(false) {
+	if continuesAnyway || next.InboxTail == 0 && !hasTimer || next.HasFailures() || w.isBlocked(false) {
 		return false
 	}
 	if next.InboxTail != 0 {

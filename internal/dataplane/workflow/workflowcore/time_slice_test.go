@@ -123,11 +123,19 @@ func TestTimersOfResidentsTakePermits(t *testing.T) {
 		f.submitRequest(makeCall(fmt.Sprint(index), ""))
 		f.advanceTime(0)
 		step := f.tasks[len(f.tasks)-1]
-		f.finishTask(step, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("timer", time.Second)}})
+		f.finishTask(step, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("1", time.Second), f.makeTimer("2", time.Second)}})
 	}
 	f.advanceTime(time.Second / 2)
 	f.tasks = nil
-	if f.advanceTime(time.Second); len(f.tasks) == 0 || len(f.tasks) > dispatch.MaxPermits {
-		t.Errorf("%d timers have started, expected 1 to %d", len(f.tasks), dispatch.MaxPermits)
+	stepCount := 0
+	for f.advanceTime(2 * time.Second); len(f.tasks) > 0; f.advanceTime(activation.TimeSlice) {
+		tasks := f.tasks
+		if f.tasks, stepCount = nil, stepCount+len(tasks); len(tasks) > dispatch.MaxPermits {
+			t.Fatalf("%d timers have started, expected at most %d", len(tasks), dispatch.MaxPermits)
+		}
+		for _, sent := range tasks {
+			f.finishTask(sent, &keelsonv1.TaskResult{})
+		}
 	}
+	testutil.RequireValue(t, "the steps", stepCount, 2*residentCount)
 }
