@@ -140,4 +140,5 @@ The independent scripts with that set-up (a restore in place, the eighth fork, a
 | `TestOriginalLacksNoWriteOfUnreportedCopy`, `TestNewLeaderWaitsForHolderThatHasJustDied` | They run at cluster version 5. Version 6 has `TestWitnessRefusesProcessWhoseActivationIsUnreported` and `TestRebootThatMeetsCompleteMarkShortensWait` |
 | Five schedules whose mutants the witness hid | They run at cluster versions 5 and 6 |
 | `TestPeersDetectRollbackOfNode`, `CrashDuringWrite` | They no longer write without both a voter and the manager |
-| `SecondaryDetectsRollbackOfPrimary`, `returnHolderAfterWait` | They are weaker: the manager has the mark in the first, and the second loses only unacknowledged writes |
+| `SecondaryDetectsRollbackOfPrimary` | It is weaker, because the manager has the mark |
+| `returnHolderAfterWait` | It rolls the manager back too. Before that it reached no quarantine; six rounds then passed with 15 forced recoveries |

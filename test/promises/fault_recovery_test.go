@@ -106,8 +106,8 @@ func (f *fixture) recoverCluster() {
 	f.StartProcesses(lost...)
 }
 
-// returnHolderAfterWait hides a rollback from every high-water mark, and keeps the only holder of the lost writes down
-// beyond the wait. Writes that needed the witness are not acknowledged. After the operator's recovery from the holder's quarantined
+// returnHolderAfterWait rolls a node and the manager back, and keeps the only holder of the lost writes down
+// beyond the wait. After the operator's recovery from the holder's quarantined
 // replicas, no acknowledged one may be missing. A replica without evidence of their commit must have them in its suffix instead.
 func (f *fixture) returnHolderAfterWait(hasEvidence bool) {
 	const outageDuration, quarantineDelay = 25 * time.Second, 5 * time.Second
@@ -115,27 +115,33 @@ func (f *fixture) returnHolderAfterWait(hasEvidence bool) {
 	holder, rolledBack, lagging := voters[0], voters[1], voters[2]
 	f.Kill(lagging)
 	f.requireProgress()
-	f.Kill(f.ListManagers()...)
-	var snapshot string
+	restored, snapshots := append([]*harness.Process{rolledBack}, f.ListManagers()...), map[*harness.Process]string{}
 	lossStart := readMonotonicClock()
-	f.WaitUntil(recoveryLimit, "the directory is copied", func() (err error) {
-		f.Pause(rolledBack)
+	f.WaitUntil(recoveryLimit, "the directories are copied", func() (err error) {
+		f.Pause(restored...)
 		// The signal takes effect after a delay.
 		time.Sleep(200 * time.Millisecond)
-		if snapshot, err = os.MkdirTemp(f.Directory, "snapshot-"); err != nil {
-			return err
+		for _, server := range restored {
+			if snapshots[server], err = os.MkdirTemp(f.Directory, "snapshot-"); err != nil {
+				return err
+			}
+			if err := os.CopyFS(snapshots[server], os.DirFS(server.BackingDirectory)); err != nil {
+				return err
+			}
 		}
-		return os.CopyFS(snapshot, os.DirFS(rolledBack.BackingDirectory))
+		return nil
 	})
 	// The writes that have waited during the pause commit now. A stalled disk keeps the holder from recording that.
 	holder.Disk.SetStalled(!hasEvidence)
-	f.Resume(rolledBack)
+	f.Resume(restored...)
 	time.Sleep(markInterval)
 	undone := rollback{Start: readMonotonicClock()}
 	f.CutPower(faultfs.LossTruncate, holder)
 	holder.Disk.SetStalled(false)
-	f.Kill(harness.Exclude(f.ListNodes(), holder)...)
-	f.RollBackBlocks(rolledBack, snapshot)
+	f.Kill(harness.Exclude(f.listServers(), holder)...)
+	for _, server := range restored {
+		f.RollBackBlocks(server, snapshots[server])
+	}
 	f.combined.replacedNodes[rolledBack.Name] = true
 	f.StartProcesses(harness.Exclude(f.listServers(), holder)...)
 	time.Sleep(outageDuration)
