@@ -99,6 +99,18 @@ That is the worst delay for the quarter of the partitions that a lost rack leave
 
 A failover that needs a rebooted voter beside a dead one took 3.1 s instead of 20.1 s.
 
+**Repairs.** Four one-core nodes under 6,000 ops/s repaired at **30, 55 and 61 MB/s** a node, against 143 in one run without the witness. The run with 55 had a disturbed host. Idle repairs and copies to an added node keep their rate.
+The partitions under repair lack a voter, so their calls need the manager: the median rose from 2 to 6 ms. The copies' rate fell to as low as 8 MB/s, probably because its controller takes that latency for its own effect. No fix was tried.
+
+**Other scenarios,** one run each, four side by side: an overloaded link, a slow node, a lost zone, distant zones, unequal disks and repeated replacements pass. An overload of the CPU (79% goodput) and hot partitions miss their goals, as they did in some runs before.
+
+[On 50 machines](half-broken-machines-at-scale.md), it added 3 to 5 ms to the medians.
+
+## The decision
+
+It stays, and is the default. It closes two losses that no local evidence can, and the manager carried a rack's loss at 600 nodes. Two independent tests then found three gaps and four regressions of availability.
+Six are fixed. [Reads that stop on full manager disks](../README.md#known-issues) and the rate of repairs are open, and each has a fix left to try.
+
 ## What failed
 
 | Attempt or guess | Result |
@@ -142,3 +154,6 @@ The independent scripts with that set-up (a restore in place, the eighth fork, a
 | `TestPeersDetectRollbackOfNode`, `CrashDuringWrite` | They no longer write without both a voter and the manager |
 | `SecondaryDetectsRollbackOfPrimary` | It is weaker, because the manager has the mark |
 | `returnHolderAfterWait` | It rolls the manager back too. Before that it reached no quarantine; six rounds then passed with 15 forced recoveries |
+
+An independent test read these changes. It found the oracle and the two-version schedules stricter, and `returnHolderAfterWait` **much weaker**: no forced recovery from quarantine in two rounds, against 13 before. It has to restore the manager too, which is not done.
+With a restored manager, the scripts of the eighth fork and of the removal pass, and those of the restores show the loss that is left.
