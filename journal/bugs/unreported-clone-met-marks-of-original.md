@@ -17,4 +17,7 @@ Recording the clone as excluded would have saved the restart, but left the wrong
 between the node's admission and its report. The fake node of `manager/leader` now restarts at that verdict as the real one does, which two tests of that case need.
 `StoreHistory` has a new field from cluster version 6 on.
 
+If the peers have reported the clone's positions, the restarted original is behind them and is quarantined. Its repair took 1.6 to 5.1 s in six runs, none of which lost a put.
+The independent script kills another voter after 3 s, so 2 of its 5 runs ended in their set-up without a quorum.
+
 **Test.** `TestOriginalRestartsAfterAdmissionOfUnreportedClone`, and the mutant `original-resumes-after-clone`.
