@@ -155,5 +155,5 @@ The independent scripts with that set-up (a restore in place, the eighth fork, a
 | `SecondaryDetectsRollbackOfPrimary` | It is weaker, because the manager has the mark |
 | `returnHolderAfterWait` | It rolls the manager back too. Before that it reached no quarantine; six rounds then passed with 15 forced recoveries |
 
-An independent test read these changes. It found the oracle and the two-version schedules stricter, and `returnHolderAfterWait` **much weaker**: no forced recovery from quarantine in two rounds, against 13 before. It has to restore the manager too, which is not done.
+An independent test read these changes. It found the oracle and the two-version schedules stricter, and `returnHolderAfterWait` **much weaker**: no forced recovery from quarantine in two rounds, against 13 before. It now restores the manager too, and made 15 in six rounds.
 With a restored manager, the scripts of the eighth fork and of the removal pass, and those of the restores show the loss that is left.
