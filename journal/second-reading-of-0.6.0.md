@@ -72,3 +72,16 @@ Each follows a change of the product.
 
 The new tests with real processes ran at least 3 times each, on three cores that a whole CI run shared, at a load average of 60 to 80. The four tests in `refusal_test.go` also ran side by side.
 The new tests of the client, the transport, the engine and the leader's weights ran 5 or 10 times. None failed. So few runs do not exclude a rare failure.
+
+## The changes after dc7f7ba5
+
+Independent tests read the changed checks. Those of [the witness](witness.md#changed-checks) have their own list. These are weaker than before:
+
+| Check | How |
+|---|---|
+| The simulator's check of a split parent's deletion | A majority of each child suffices on a disk that was recently full, as the product now allows |
+| Its check for a needless copy | A parent's damaged progress record excuses a copy. That is justified, but never expires for that store and parent |
+| `TestVoterIsReplacedBesidePausedCopy` | Its spare node is down at first |
+| `TestBadArgumentsAreRefused` of keelson-migrate | It checks only the word "unchanged". `TestFullDiskIsRefusedBeforeAnyChange` compares the files |
+
+Nobody has read the last ones: the bound of 22 s for a new leader in `TestRebootThatMeetsCompleteMarkShortensWait`, whose rule was deleted, and the fake node that restarts when it is told to.

@@ -13,3 +13,6 @@ A missed start is now no failure.
 **Cost.** A purge that follows the loss of a slow consumer waits for up to 30 s instead of 5.
 
 **Tests.** `TestDeliveryAfterSlowAnswerHasWholeTimeoutToStart` and `TestMissedStartKeepsSizeOfDeliveries`.
+
+**Still open in Python.** The finder's script passes in TypeScript, with a lag of 40 s. A further independent test ran it in Python on a busy machine: the lag reached 71 to 99 s, and one node counted 41 failed deliveries.
+The cause is not established. That SDK starts a late delivery only when no other waits, so some may miss even their 30 s.
