@@ -21,3 +21,13 @@ Earlier releases ignore the three fields and report no round trip, so they are n
 **Limits.** The rule ignores where the primaries are. If one near member has a very slow disk, the two rules can pass the leadership between it and the distant one, at most once in 30 s in this direction.
 
 **Tests.** `TestLeadershipLeavesDistantZoneOnce`, `TestLeadershipStaysWithoutNearerQuorum`.
+
+## What it broke
+
+An independent test gave one near member syncs of 300 ms. In a quiet cluster both near members had the same index, so the distant leader chose the first, which was the slow one. A successor tolerates its own stalls for 30 s.
+A node then crashed, and nearly all calls with a timeout of 2 s failed for 27 to 29 s, in three runs of three. Without zones, and before this change, none failed.
+
+**It is open, and the change stays:** the old bug took no fault and had no end, and this one takes a failing disk and a crash. Untried fixes are to exclude a candidate whose latest sync was slow, or to give such a successor no tolerance.
+
+That test also found that both transfers come up to 30 s late in a small cluster: 26 s instead of 2 for a slow disk, and 35 s instead of 10 for a zone. A successor must have heard from the nodes in the last 1.25 s, and a follower gets only every 30th heartbeat.
+Fixing that alone would probably make the first bug more frequent.
