@@ -106,6 +106,8 @@ type Weight struct {
 	reduction, relapseCount int
 	// evidence and calmDuration are the recent times as an outlier and close to the peers. severeDuration is uninterrupted.
 	evidence, severeDuration, calmDuration time.Duration
+	// ioEvidence is the recent time as an outlier for the reason Disk or Network. A lack of CPU time proves neither.
+	ioEvidence time.Duration
 	// overloadDuration is the time for which the node has lacked CPU time at the weight 0, with its present replicas.
 	overloadDuration time.Duration
 	// riseTime is that of the latest rise since the weight last fell, or 0.
@@ -185,6 +187,7 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		reason = CPU
 	}
 	w.evidence = min(accumulateDuration(w.evidence, elapsed, reason != None), VerdictDelay)
+	w.ioEvidence = min(accumulateDuration(w.ioEvidence, elapsed, reason == Disk || reason == Network), VerdictDelay)
 	w.severeDuration = extendDuration(w.severeDuration, elapsed, reason == Disk && own.SyncDuration >= severeSyncDuration)
 	isSevere := w.severeDuration > SevereVerdictDelay
 	if isSevere {
@@ -202,7 +205,7 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		w.lowerLevel(levelCount-min(w.reduction+1, maxReduction), CPU, now, own)
 	case w.evidence == VerdictDelay && reason == CPU:
 		w.applyCPUVerdict(now, own, peers)
-	case w.evidence == VerdictDelay || isSevere && !slices.ContainsFunc(peers, func(p Signals) bool { return p.HasEndedStall }):
+	case w.ioEvidence == VerdictDelay || isSevere && !slices.ContainsFunc(peers, func(p Signals) bool { return p.HasEndedStall }):
 		w.lowerLevel(0, reason, now, own)
 	case w.lateDuration == lateLimit && own.Delay > toleratedDelay && !isLateByLoad:
 		w.lowerLevel(0, cmp.Or(reason, explainLateness(own, peers)), now, own)

@@ -77,6 +77,24 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+// A node with hot partitions stays a CPU outlier at the weight 0.25, and one slow sync can coincide with any of its verdicts.
+func TestBriefDiskOrNetworkSignalDoesNotEmptyCPUOutlier(t *testing.T) {
+	hot := Signals{HasLoad: true, BusyShare: 1, QueueDelay: 50 * time.Millisecond, Cost: 0.5}
+	slowDisk, lossyLink := hot, hot
+	slowDisk.SyncDuration, lossyLink.RetransmissionShare = 16*time.Millisecond, 0.05
+	for reason, signals := range map[Reason]Signals{Disk: slowDisk, Network: lossyLink} {
+		for offset := time.Duration(0); offset < stepInterval; offset += tickInterval {
+			var w trackedWeight
+			w.runFor(time.Minute+offset, hot, healthy)
+			w.runFor(VerdictDelay-tickInterval, signals, healthy)
+			testutil.RequireValue(t, "the weight before VerdictDelay", w.GetValue(), 0.25)
+			w.runFor(tickInterval, signals, healthy)
+			testutil.RequireValue(t, "the weight after VerdictDelay", w.GetValue(), 0)
+			testutil.RequireValue(t, "the reason", w.Reason, reason)
+		}
+	}
+}
+
 func TestLossThatOutlastsOverloadOfAllLinksIsNoEvidence(t *testing.T) {
 	var w trackedWeight
 	w.runFor(15*time.Second, lossy, lossy, lossy)

@@ -180,6 +180,22 @@ func TestSingleHotPartitionStays(t *testing.T) {
 	})
 }
 
+// The node remains a CPU outlier, and the slow syncs last longer than the interval between two of its verdicts.
+func TestBriefSlowSyncsMoveNoHotPartition(t *testing.T) {
+	runBalanceScript(t, 0.2, func(s *script, model *loadModel) {
+		busy := s.nodes[0]
+		hot := busy.primaries[0]
+		model.demandFactors[hot.GetIndex()] = 90
+		s.runFor(time.Minute)
+		model.slowSyncNode, model.slowSyncDelay, model.slowSyncsUntil = busy, 50*time.Millisecond, s.now+5*time.Second
+		for end := s.now + 10*time.Second; s.now < end; s.requireNoMove(100 * time.Millisecond) {
+			for _, n := range s.nodes {
+				s.phases.probePartition(n.primaries[0], new(bool), func() {})
+			}
+		}
+	})
+}
+
 func TestReplicasLeaveNodeThatIsOverloadedWithoutPrimaries(t *testing.T) {
 	runBalanceScript(t, 0.4, func(s *script, model *loadModel) {
 		slow := s.nodes[0]

@@ -11,6 +11,9 @@ var _ = registerMutants([]mutant{
 	{name: "evidence-never-decays", test: "TestBriefSlowdownsMoveNoPrimary", edits: []edit{
 		{"manager/weight/weight.go", "return max(duration-2*elapsed, 0)", "return duration"},
 	}},
+	{name: "cpu-evidence-counts-for-disk", test: "TestBriefSlowSyncsMoveNoHotPartition", edits: []edit{
+		{"manager/weight/weight.go", "case w.ioEvidence == VerdictDelay ||", "case w.evidence == VerdictDelay ||"},
+	}},
 	{name: "weight-rises-without-hysteresis", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
 		{"manager/weight/weight.go", " && isCalm(own, peers))", ")"},
 	}},
