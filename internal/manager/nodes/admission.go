@@ -129,7 +129,7 @@ func (ad *Admitter) decideClaim(n *view.Node, heartbeat *wire.Heartbeat) Decisio
 	r := n.Record
 	// A process that was admitted before the recorded one either has exited, and its heartbeat was delayed, or still
 	// runs, and the heartbeat of the recorded one was. Its old positions say nothing about its directory.
-	mayBeDelayed := heartbeat.Active || slices.Contains(r.EarlierIncarnations, heartbeat.Incarnation)
+	mayBeDelayed := heartbeat.Active || slices.Contains(r.EarlierIncarnations, heartbeat.Incarnation) || mayPrecedeStart(n, heartbeat)
 	isAtHome := isActiveAddress(n, heartbeat.Address)
 	isSuccessor := slices.Contains(heartbeat.QuarantinedStoreIds, r.StoreId) &&
 		!slices.Contains(r.PreviousStores, heartbeat.StoreId)
@@ -170,6 +170,13 @@ func (ad *Admitter) decideClaim(n *view.Node, heartbeat *wire.Heartbeat) Decisio
 	default:
 		return admitted
 	}
+}
+
+// mayPrecedeStart reports whether heartbeat may be from a dead predecessor of the recorded process of n, which explainLag
+// detects only after that process's activation. Its admission would force a restart; see isSuperseded. A clock that has
+// been set back costs a live sender at most ClaimDelay.
+func mayPrecedeStart(n *view.Node, heartbeat *wire.Heartbeat) bool {
+	return !n.IsActive && heartbeat.StoreId == n.Record.StoreId && heartbeat.Clock.GetWallTime() < n.HeartbeatWallTime
 }
 
 // decideAddress refuses a process that advertises the address of another running node.

@@ -82,7 +82,7 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	n.AwaitsDownVoters = heartbeat.AwaitsDownVoters
 	n.MaxClusterVersion = id.ClusterVersion(heartbeat.MaxClusterVersion)
 	n.SoftwareVersion = heartbeat.SoftwareVersion
-	n.HeartbeatTime = rg.term.Now
+	n.HeartbeatTime, n.HeartbeatWallTime = rg.term.Now, heartbeat.Clock.GetWallTime()
 	n.HasHeartbeat = true
 	isZoneChanged := rg.term.State.GetClusterVersion() >= id.ClusterVersion5 && r.Zone != heartbeat.Zone
 	if isZoneChanged {

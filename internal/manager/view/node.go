@@ -58,6 +58,8 @@ type Node struct {
 	CostliestPartitions                        []*wire.PartitionCost
 	ReportedFollowerDelays                     []*wire.FollowerDelay
 	ReportedLinkFaults                         []*wire.LinkFault
+	// HeartbeatWallTime is that of the ClockSample in the latest heartbeat, or 0.
+	HeartbeatWallTime int64
 	// Connectivity follows from the ReportedLinkFaults of all nodes. HasLinkReport is true once it includes this node's.
 	Connectivity  Connectivity
 	HasLinkReport bool

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // The old primary still sends heartbeats to every member, and learns of no leader to which it could report a stall.
@@ -29,4 +30,41 @@ func TestNewLeaderWaitsForHolderThatHasJustDied(t *testing.T) {
 		})
 		s.requirePromptWrite()
 	})
+}
+
+// The heartbeat arrives after the successor's admission, and before the report of its activation.
+func TestDelayedHeartbeatOfDeadProcessRestartsNoSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, losesPower := range []bool{false, true} {
+		playScript(t, 3, func(*parameters) {}, func(s *script) {
+			restarted := s.secondaries[0]
+			matchOwnHeartbeat := func(from, to *machine, message any) bool {
+				return from == restarted.machine && to == s.managers[0].machine && matchHeartbeat(from, to, message)
+			}
+			var delayed, admission capturedMessage
+			s.stopNodes(restarted)
+			s.runFor(time.Second)
+			s.dropMessages(delayed.captureMatch(matchOwnHeartbeat, true))
+			s.startNodes(restarted)
+			s.waitUntil("the first process sends a heartbeat", delayed.isCaptured)
+			restarted.stopProcess(losesPower)
+			s.runFor(time.Millisecond)
+			// The second process waits a second for its peers.
+			matchPeerMark := func(_, _ *machine, message any) bool {
+				control, _ := message.(*wire.ControlMessage)
+				return control.GetHighWaterMarkResponse() != nil
+			}
+			s.dropMessages(matchPeerMark, admission.captureMatch(func(_, to *machine, message any) bool {
+				control, _ := message.(*wire.ControlMessage)
+				return to == restarted.machine && control.GetHeartbeatResponse().GetAdmission() == wire.Admission_ADMISSION_ADMITTED
+			}, false))
+			s.startNodes(restarted)
+			s.waitUntil("the second process is admitted", admission.isCaptured)
+			successor := restarted.process
+			delayed.deliverControl()
+			if s.runUntil(5*time.Second, func() bool { return restarted.process != successor }) {
+				s.reportViolation("needless restart: %s has stopped, although no copy of its directory exists", restarted.name)
+			}
+		})
+	}
 }

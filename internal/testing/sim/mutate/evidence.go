@@ -45,6 +45,9 @@ var _ = registerMutants([]mutant{
 	{name: "file-copy-displaces", test: "TestCopyDoesNotDisplaceRunningNodeWhileVoterStaysDown", testPackage: "manager/leader", edits: []edit{{
 		admissionPath, " && !heartbeat.Suspected && ", " && ",
 	}}},
+	{name: "dead-predecessor-is-admitted", test: "TestDelayedHeartbeatOfDeadProcessRestartsNoSuccessor", edits: []edit{{
+		admissionPath, " || mayPrecedeStart(n, heartbeat)", "",
+	}}},
 	{name: "copy-at-same-address-displaces", test: "TestCopyAtSameAddressDoesNotDisplaceRunningNode", testPackage: "manager/leader", edits: []edit{{
 		admissionPath, "mayBeDelayed || heartbeat.Suspected ||", "mayBeDelayed ||",
 	}}},
