@@ -311,3 +311,31 @@ func TestDropOfSplittingTableLeavesNoReplica(t *testing.T) {
 		})
 	}
 }
+
+// The abandoned nodes return after the rebuild has resolved the split, so their partition is no leaf that it would seal.
+func TestAbandonedPrimaryOfSplitPartitionIsDeposedAfterRebuild(t *testing.T) {
+	runScriptWithAndWithoutWitness(t, 7, func(s *script) {
+		abandoned, root := s.recoverFromSecondary(), s.getRoot()
+		s.waitUntil("the partition is repaired", func() bool { return len(s.getCurrentVoters()) == 3 })
+		s.splitLeaf(root)
+		s.runFor(5 * time.Second)
+		// One voter of the children proves the split, and is no quorum.
+		voters := s.getCurrentVoters()
+		s.rebuildManagerWith(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return listsStore(voters[1:], n.storeID) })...)
+		request := getState[rebuildOperator](s.world).scripted
+		request.MissingNodes = append(request.MissingNodes, abandoned[0].name, abandoned[1].name)
+		s.waitUntil("the rebuild has found the children", func() bool { return s.isManagerServing() && s.operator.status.GetPartitionCount() == 2 })
+		isServing := func() bool {
+			primary, _ := abandoned[0].core.FindShard(root.id).FindPrimary(root.id)
+			return primary != nil
+		}
+		if !isServing() {
+			s.reportViolation("%s does not serve partition %v before its return", abandoned[0].name, root.id)
+		}
+		s.network.filter = nil
+		s.runFor(6 * time.Second)
+		if isServing() {
+			s.reportViolation("stale primary: %s still serves the abandoned partition %v", abandoned[0].name, root.id)
+		}
+	})
+}
