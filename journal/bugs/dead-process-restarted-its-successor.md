@@ -8,6 +8,9 @@ so it admitted the dead process. The successor was then [superseded](unreported-
 **Fix.** While the recorded process is not active, a heartbeat from its store with an earlier wall time may be delayed (`mayPrecedeStart`). Its sender is admitted only after 1.5 s of the recorded process's silence.
 The clock decides only about that wait.
 
+Seed 91000019622 with `-focus split,rollback,rebuild,feed` then showed a second form, as a needless doubt after the restart. A heartbeat from before a store's first activation lists no process, which exempts it from the comparison,
+and the mark of a store without replicas is 0. It displaced even an active successor. It now needs the same silence, whatever the clocks.
+
 | Option | Verdict |
 |---|---|
 | The successor's `marked_incarnations` name its predecessors | They are lost at a reboot |
@@ -17,4 +20,4 @@ The clock decides only about that wait.
 
 **What is left.** The restart still happens if the clock was set back between the two processes, or a new leader gets the delayed heartbeat before any of the successor's.
 
-**Test.** `TestDelayedHeartbeatOfDeadProcessRestartsNoSuccessor`, and the mutant `dead-predecessor-is-admitted`. It was not repeated on real processes.
+**Test.** `TestDelayedHeartbeatOfDeadProcessRestartsNoSuccessor`, `TestDelayedHeartbeatOfFirstProcessRestartsNoActiveSuccessor`, and the mutants `dead-predecessor-is-admitted` and `dead-first-process-is-admitted`. It was not repeated on real processes.

@@ -173,10 +173,11 @@ func (ad *Admitter) decideClaim(n *view.Node, heartbeat *wire.Heartbeat) Decisio
 }
 
 // mayPrecedeStart reports whether heartbeat may be from a dead predecessor of the recorded process of n, which explainLag
-// detects only after that process's activation. Its admission would force a restart; see isSuperseded. A clock that has
-// been set back costs a live sender at most ClaimDelay.
+// detects only after that process's activation, and only if the predecessor's directory records one. Its admission would
+// force a restart; see isSuperseded. A clock that has been set back costs a live sender at most ClaimDelay.
 func mayPrecedeStart(n *view.Node, heartbeat *wire.Heartbeat) bool {
-	return !n.IsActive && heartbeat.StoreId == n.Record.StoreId && heartbeat.Clock.GetWallTime() < n.HeartbeatWallTime
+	precedesFirstActivation := len(heartbeat.ActivatedIncarnations) == 0 && n.FindHistory(heartbeat.StoreId).GetIncarnation() != 0
+	return heartbeat.StoreId == n.Record.StoreId && (precedesFirstActivation || !n.IsActive && heartbeat.Clock.GetWallTime() < n.HeartbeatWallTime)
 }
 
 // decideAddress refuses a process that advertises the address of another running node.

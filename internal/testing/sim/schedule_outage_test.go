@@ -60,11 +60,36 @@ func TestDelayedHeartbeatOfDeadProcessRestartsNoSuccessor(t *testing.T) {
 			}, false))
 			s.startNodes(restarted)
 			s.waitUntil("the second process is admitted", admission.isCaptured)
-			successor := restarted.process
-			delayed.deliverControl()
-			if s.runUntil(5*time.Second, func() bool { return restarted.process != successor }) {
-				s.reportViolation("needless restart: %s has stopped, although no copy of its directory exists", restarted.name)
-			}
+			s.requireNoRestartAfter(restarted, &delayed)
 		})
+	}
+}
+
+// The node has no replica, so its WAL is as empty as at the first process's start.
+func TestDelayedHeartbeatOfFirstProcessRestartsNoActiveSuccessor(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		restarted := s.spares[0]
+		s.stopNodes(restarted)
+		restarted.eraseDisk()
+		var delayed capturedMessage
+		s.dropMessages(delayed.captureMatch(func(from, to *machine, message any) bool {
+			return from == restarted.machine && to == s.managers[0].machine && matchHeartbeat(from, to, message)
+		}, true))
+		s.startNodes(restarted)
+		s.waitUntil("the first process sends a heartbeat", delayed.isCaptured)
+		s.stopNodes(restarted)
+		s.network.filter = nil
+		s.startNodes(restarted)
+		s.waitUntil("the second process is active", func() bool { return restarted.isActive })
+		s.runFor(time.Second)
+		s.requireNoRestartAfter(restarted, &delayed)
+	})
+}
+
+func (s *script) requireNoRestartAfter(n *node, delayed *capturedMessage) {
+	running := n.process
+	delayed.deliverControl()
+	if s.runUntil(5*time.Second, func() bool { return n.process != running }) {
+		s.reportViolation("needless restart: %s has stopped, although no copy of its directory exists", n.name)
 	}
 }

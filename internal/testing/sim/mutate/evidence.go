@@ -48,6 +48,9 @@ var _ = registerMutants([]mutant{
 	{name: "dead-predecessor-is-admitted", test: "TestDelayedHeartbeatOfDeadProcessRestartsNoSuccessor", edits: []edit{{
 		admissionPath, " || mayPrecedeStart(n, heartbeat)", "",
 	}}},
+	{name: "dead-first-process-is-admitted", test: "TestDelayedHeartbeatOfFirstProcessRestartsNoActiveSuccessor", edits: []edit{{
+		admissionPath, "(precedesFirstActivation ||", "(false && precedesFirstActivation ||",
+	}}},
 	{name: "copy-at-same-address-displaces", test: "TestCopyAtSameAddressDoesNotDisplaceRunningNode", testPackage: "manager/leader", edits: []edit{{
 		admissionPath, "mayBeDelayed || heartbeat.Suspected ||", "mayBeDelayed ||",
 	}}},
