@@ -42,7 +42,11 @@ var _ = registerMutants([]mutant{
 	{name: "repair-ignores-space", test: "TestDiskAboveLowWatermarkGetsNoReplica", testPackage: "manager/leader", edits: []edit{{
 		"manager/placement/node.go", "measureDrawback(kept, n)", "MeasureCrowding(kept, n, nil)",
 	}}},
-	{name: "repair-fills-disks", test: "TestRepairOfLostZoneLeavesDisksWritable", testPackage: "manager/leader", edits: []edit{{
+	{name: "repair-fills-disks", test: "TestRepairOfLostZoneLeavesDisksWritable", testPackage: "manager/leader", edits: []edit{
+		{"manager/placement/node.go", " || !n.CanHold(replicaBytes)", ""},
+		{"manager/placement/node.go", " || !n.CanStartCopy(replicaBytes)", ""},
+	}},
+	{name: "full-target-hides-others", test: "TestTargetWithoutRoomHidesNoTargetWithWorseSpread", testPackage: "manager/placement", edits: []edit{{
 		"manager/placement/node.go", " || !n.CanHold(replicaBytes)", "",
 	}}},
 	{name: "strays-stay", test: "TestReplacementInheritsCell", testPackage: "manager/leader", edits: []edit{{

@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 	makeStampMutant("lost-stamped-range-hides-damage", "TestTruncatedBoundsHideNoDamageToLastBatch", boundsPath, "!b.hasStampedRecord", "false"),
 	makeStampMutant("suspicion-erases-loss-of-bounds", "TestLossOfBoundsIsRecordedUntilMarkAsOriginal",
 		"storage/wal/origin.go", " || b.origin == originReplaced && origin == originCopy", ""),
-	makeStampMutant("one-copy-of-bounds", "TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof", boundsPath, "copy(sector, pages)", "clear(sector)"),
+	makeStampMutant("one-copy-of-bounds", "TestPowerLossThatDestroysSectorLeavesNoDoubt", boundsPath, "copy(sector, pages)", "clear(sector)"),
 	makeStampMutant("segment-precedes-bounds", "TestRecoveryMatchesModelAfterCrashes", "storage/wal/segment.go", "if s.active == nil {", "if false {"),
 	makeStampMutant("truncation-inside-stamped-range", stampModelTest, boundsPath, "if s.active.format != formatStamped {", "if true {"),
 	makeStampMutant("stamped-range-of-other-segment", "TestStampedRangeOfEarlierSegmentJudgesNoBatch", boundsPath, " && source.start == r.segmentStart", ""),
