@@ -71,6 +71,7 @@ func (n *node) tryDamage(damage func(files *memdisk.Disk), isAdmitted func(lost 
 		return false
 	}
 	n.world.writeTrace("%s has a damaged file, and has now lost %v", n.name, lost)
+	getState[splitOracle](n.world).recordDamage(n)
 	n.data.lost, n.data.hasFileDamage = addRanges(n.findLostRanges(), lost), true
 	damage(n.data.files)
 	if n.database == nil {
@@ -186,6 +187,7 @@ func damageManifest(i *injector) bool {
 // the loss of lost, unless that is empty. It stands for keelson-migrate's salvage, after which older rows or an older progress
 // record show through, and it lets a script select exact ranges.
 func (n *node) overwriteRange(partitionID id.Partition, keyRange keys.Range, rows partition.Batch, progress *wire.Progress, lost keys.Range) {
+	getState[splitOracle](n.world).recordDamage(n)
 	data, d := n.data, n.database
 	data.clearTransientFaults()
 	var opened offlineStore

@@ -86,6 +86,8 @@ type forkOracle struct {
 	lastHeartbeatTimes map[id.Store]time.Duration
 	// firstSeals holds each partition's first SEAL since its latest finalization.
 	firstSeals map[id.Partition]firstSeal
+	// isWrittenWithWitness records, in a cluster that began before version 6, whether each entry's primary had heard of that version.
+	isWrittenWithWitness map[loggedEntry]bool
 	// sender is the member whose command the oracle observes.
 	sender *managerMachine
 }
@@ -103,8 +105,10 @@ type firstSeal struct {
 func setUpForkChecks(w *world) {
 	o := getState[forkOracle](w)
 	*o = forkOracle{world: w, protected: map[copyKey]protectedCopy{}, heartbeatTimes: map[heartbeatPath]time.Duration{},
-		lastHeartbeatTimes: map[id.Store]time.Duration{}, firstSeals: map[id.Partition]firstSeal{}}
+		lastHeartbeatTimes: map[id.Store]time.Duration{}, firstSeals: map[id.Partition]firstSeal{},
+		isWrittenWithWitness: map[loggedEntry]bool{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
+	w.hooks.onRecord.subscribe(o.recordWitnessUse)
 	w.hooks.onNodeStart.subscribe(func(n *node) {
 		if rollback := w.oracle.getStore(n.storeID).rollback; rollback != nil {
 			rollback.observeStart()
@@ -175,7 +179,7 @@ func (o *forkOracle) permitLoss(record *partitionRecord, command *wire.ReplicaCo
 	if !isLossy {
 		o.recordLateLoss(record, command)
 	}
-	if id.ConfigurationNumber(command.Number) < record.forks.firstNumber || !isRecovery && (!isRollback || !o.permitsRollbackLoss(record)) {
+	if id.ConfigurationNumber(command.Number) < record.forks.firstNumber || !isRecovery && (!isRollback || !o.permitsRollbackLoss(record, command)) {
 		return false
 	}
 	if isRecovery {
@@ -270,9 +274,28 @@ func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
 	})
 }
 
-func (o *forkOracle) permitsRollbackLoss(record *partitionRecord) bool {
+func (o *forkOracle) recordWitnessUse(event recordEvent) {
+	entry := event.record.Entry
+	if entry == nil || o.world.creationVersion == 0 {
+		return
+	}
+	key := loggedEntry{id.Partition(event.record.Partition), entryID{id.ConfigurationNumber(entry.Number), id.Index(entry.Index)}}
+	if _, isKnown := o.isWrittenWithWitness[key]; !isKnown {
+		o.isWrittenWithWitness[key] = event.node.clusterVersion >= id.ClusterVersion6
+	}
+}
+
+// mayLackMarks reports whether the sender of promotion may lack the marks of the partition's last committed entry. A finalization
+// or a rebuild excuses no entry that follows it.
+func (o *forkOracle) mayLackMarks(record *partitionRecord, promotion *wire.ReplicaCommand) bool {
+	last := entryID{record.entries[record.lastIndex].number, record.lastIndex}
+	return o.world.injector.hasLostMarks || last.number.GetGeneration() < id.ConfigurationNumber(promotion.Number).GetGeneration() ||
+		o.world.creationVersion != 0 && !o.isWrittenWithWitness[loggedEntry{record.id, last}]
+}
+
+func (o *forkOracle) permitsRollbackLoss(record *partitionRecord, promotion *wire.ReplicaCommand) bool {
 	isRemoved := func(member *wire.Member) bool { return o.world.nodesByID[id.Node(member.NodeId)].mayBeRemoved }
-	return o.world.mayLackWitness() && o.areHoldersSilent(record) &&
+	return o.world.mayLackWitness() && o.mayLackMarks(record, promotion) && o.areHoldersSilent(record) &&
 		(o.hasRestartWaitEnded(record) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isRemoved))
 }
 

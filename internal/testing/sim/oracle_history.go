@@ -11,7 +11,8 @@ import (
 )
 
 // A permitted loss, which is a fork or a discarded range, breaks the history of the keys that it touches. The checker
-// still gets every key up to the first loss, and the whole history of every key and workflow that no loss has touched.
+// still gets every key up to the first loss and from its last fork on, and the whole history of every key and workflow that no
+// loss has touched.
 var _ = registerFamily(family{name: "history", setUp: setUpHistory})
 
 // historyOracle holds the facts that decide which operations a loss has touched.
@@ -74,6 +75,28 @@ func (o *historyOracle) checkHistory(options checker.Options) {
 	if err := checker.Check(o.getHistoryBeforeLoss(), checker.Options{AllowMissingFinalReads: true}).Err(); err != nil {
 		w.reportViolation("history before the first permitted loss: %v", err)
 	}
+	if err := checker.Check(o.getHistoryAfterForks(), checker.Options{AllowMissingFinalReads: true}).Err(); err != nil {
+		w.reportViolation("history after the last fork: %v", err)
+	}
+}
+
+// getHistoryAfterForks has the items that a fork has touched and no discard has. Each operation that the fork has touched
+// gets an unknown outcome, so any of those writes may have survived, but the later operations must agree on which.
+func (o *historyOracle) getHistoryAfterForks() *checker.History {
+	w := o.world
+	history, isForked := &checker.History{}, map[string]bool{}
+	for _, operation := range w.history.Operations {
+		if operation.Step != nil || w.discards.isKeyDiscarded(operation.Key) {
+			continue
+		}
+		if o.isTouchedByLoss(operation.Key, operation.Start) {
+			operation, isForked[operation.Key] = omitResult(operation), true
+		}
+		history.Operations = append(history.Operations, operation)
+	}
+	history.Operations = slices.DeleteFunc(history.Operations, func(operation checker.Operation) bool { return !isForked[operation.Key] })
+	w.counters["path: key checked after its fork"] += len(isForked)
+	return history
 }
 
 // getHistoryBeforeLoss gives an unknown outcome to the operations that were in progress at the first loss.

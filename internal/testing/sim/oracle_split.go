@@ -32,6 +32,9 @@ type writtenSplit struct {
 	*wire.Split
 	// childDigests holds the digest of each child's data, once an undamaged replica has applied the entry.
 	childDigests []uint64
+	// intactStores holds the voters whose replica was complete and undamaged when the entry was written, and whose store no
+	// fault has damaged since. Earlier damage explains no copy of theirs.
+	intactStores map[id.Store]bool
 }
 
 // isSplit accepts a nil r.
@@ -71,8 +74,10 @@ func (o *splitOracle) observeRecord(event recordEvent) {
 	if parent.splits == nil {
 		parent.splits = map[entryID]*writtenSplit{}
 	}
-	parent.splits[written] = &writtenSplit{Split: split}
+	parent.splits[written] = &writtenSplit{Split: split, intactStores: map[id.Store]bool{}}
 	for _, voter := range split.Voters {
+		query := voterQuery{&wire.Member{StoreId: voter.StoreId}, parent.id}
+		parent.splits[written].intactStores[id.Store(voter.StoreId)] = !w.damage.isVoterCopying(query) && !w.damage.isVoterDamaged(query, keys.MakeFullRange())
 		store := w.oracle.getStore(id.Store(voter.StoreId))
 		held := store.getReplica(parent.id)
 		isHeld := findDurableValue(held.entries[written.index-1], store.durable) == split.PreviousNumber ||
@@ -265,6 +270,15 @@ func (o *splitOracle) recordLostProgress(n *node, partitionID id.Partition) {
 	o.hasLostProgress[copyKey{n.storeID, partitionID}] = true
 }
 
+// recordDamage precedes each fault that damages the files or a record of n's store.
+func (o *splitOracle) recordDamage(n *node) {
+	for _, record := range o.world.oracle.allPartitions {
+		for _, split := range record.splits {
+			delete(split.intactStores, n.storeID)
+		}
+	}
+}
+
 // checkChunkRequest requires a cause for each copy of a child's initial member that could have been a clone.
 func (o *splitOracle) checkChunkRequest(n *node, request *wire.PeerMessage) {
 	w := o.world
@@ -274,8 +288,9 @@ func (o *splitOracle) checkChunkRequest(n *node, request *wire.PeerMessage) {
 	}
 	w.counters["path: child copied over the network"]++
 	held := getState[deletionOracle](w).copies[copyKey{n.storeID, child.parent.id}]
-	hasDamage := n.data.hasFileDamage || n.database.damage.GetSequence() > 0 || w.oracle.getStore(n.storeID).isDamaged ||
-		o.hasLostProgress[copyKey{n.storeID, child.parent.id}]
+	wasDamaged := n.data.hasFileDamage || n.database.damage.GetSequence() > 0 || o.hasLostProgress[copyKey{n.storeID, child.parent.id}]
+	split := child.parent.splits[entryID{id.ConfigurationNumber(child.origin.Number), id.Index(child.origin.Index)}]
+	hasDamage := wasDamaged && !split.intactStores[n.storeID] || w.oracle.getStore(n.storeID).isDamaged
 	if !hasDamage && !held.isTombstone && !child.parent.forks.permitsQuarantine() && !child.forks.permitsQuarantine() {
 		w.reportViolation("needless copy: %s fetches partition %v over the network, although it has the parent", n.name, child.id)
 	}
