@@ -14,5 +14,4 @@ A missed start is now no failure.
 
 **Tests.** `TestDeliveryAfterSlowAnswerHasWholeTimeoutToStart` and `TestMissedStartKeepsSizeOfDeliveries`.
 
-**Still open in Python.** The finder's script passes in TypeScript, with a lag of 40 s. A further independent test ran it in Python on a busy machine: the lag reached 71 to 99 s, and one node counted 41 failed deliveries.
-The cause is not established. That SDK starts a late delivery only when no other waits, so some may miss even their 30 s.
+**It remained in Python,** with a lag of up to 99 s, for [two further causes](slow-consumer-lags-behind-small-batches.md).

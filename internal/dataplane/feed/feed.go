@@ -79,6 +79,8 @@ type Feed struct {
 	// No stored change has a version above lastVersion, or up to trimmedVersion. Both include uncommitted entries.
 	lastVersion, trimmedVersion uint64
 	recent                      recentChanges
+	// changeCount is the number of changes that this term has recorded.
+	changeCount int
 	// inheritedVersion is the lastVersion at the start of the term.
 	inheritedVersion uint64
 	// maintainedVersion is the lastVersion of the previous maintenance.
@@ -156,6 +158,7 @@ func (f *Feed) appendChange(batch *partition.Batch, partitionKey string) {
 	batch.Put(e.key, added.value)
 	f.storeMarker(batch)
 	f.engine.Stats.RecordedChanges++
+	f.changeCount++
 
 	f.lastVersion = version
 	f.recent.changes = append(f.recent.changes, added)

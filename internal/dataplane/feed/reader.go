@@ -76,6 +76,8 @@ type reader struct {
 	overdue                    *attempt
 	answerWait, answerDeadline time.Duration
 	// changeLimit halves after a failure, so that a slow handler progresses and a change that fails blocks no earlier one.
+	// A success doubles it, and raises it to twice the changes that were recorded during that attempt. Behind a queue in the
+	// worker, attempts take as long at any size, and smaller ones would only increase the lag.
 	changeLimit  int
 	failureCount uint32
 	failure      string
@@ -111,7 +113,7 @@ func (r *reader) failWithGap(reason string) {
 func (r *reader) scheduleAttempt(delay time.Duration) {
 	if f := r.feed; r.attempt == nil && (r.cursor < f.lastVersion || r.gap != "") {
 		key := record.PoolKey{Kind: record.PoolOfSubscription, Name: r.subscription.Name}
-		r.attempt = &attempt{reader: r, pool: f.engine.dispatcher.AcquirePool(f.records, key, false)}
+		r.attempt = &attempt{reader: r, pool: f.engine.dispatcher.AcquirePool(f.records, key, false), initialChangeCount: f.changeCount}
 		f.jobs.DeferWork(max(delay, r.earliestTime-f.jobs.GetTime()), r.attempt.confirmPrimary)
 	}
 }
@@ -218,6 +220,8 @@ type attempt struct {
 	pool        *dispatch.Pool
 	waitLink    intrusive.Link[dispatch.Waiter]
 	reservation dispatch.Reservation
+	// initialChangeCount is Feed.changeCount at the scheduling.
+	initialChangeCount int
 
 	// The changes up to committedVersion had committed at confirmationTime.
 	committedVersion uint64
@@ -230,6 +234,8 @@ type attempt struct {
 	// startDeadline is the time from which the worker does not start the delivery. hasShortDeadline is true for StartTimeout.
 	startDeadline    time.Duration
 	hasShortDeadline bool
+	// workerDeadlineUs is the deadline on the worker's clock, or 0. It precedes startDeadline by the delay of that clock's reading.
+	workerDeadlineUs int64
 	// versions holds those of the sent changes, except that the last one is selection.endVersion.
 	versions []uint64
 }
@@ -357,17 +363,16 @@ func (a *attempt) sendDelivery(member *dispatch.Member, selected selection) {
 	a.ChargeBudget(&a.reservation, selected.byteCount)
 	a.SetWorker(member.Worker, r.losses.Early)
 	f.engine.dispatcher.StartTask(&a.Task)
-	var workerDeadline int64
 	if len(selected.changes) > 0 {
 		timeout := StartTimeout
 		if a.hasShortDeadline = r.failureCount == 0 && !r.isSlow; !a.hasShortDeadline {
 			timeout = min(DeliveryTimeout, a.latestStartTime-f.jobs.GetTime())
 		}
-		a.startDeadline, workerDeadline = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
+		a.startDeadline, a.workerDeadlineUs = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
 	}
 	a.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{{
 		Id: a.ID, Table: f.records.GetTable().GetName(), Subscription: r.subscription.Name, SubscriptionId: r.subscription.Id,
-		Changes: selected.changes, Gap: r.gap, ConcurrencyLimit: a.ConcurrencyLimit, RequestDeadlineUs: workerDeadline,
+		Changes: selected.changes, Gap: r.gap, ConcurrencyLimit: a.ConcurrencyLimit, RequestDeadlineUs: a.workerDeadlineUs,
 	}}})
 }
 
@@ -395,13 +400,17 @@ func (a *attempt) AbortTask(reason dispatch.Reason, message string) {
 	a.finishDelivery(0, message)
 }
 
+func (a *attempt) hasStartDeadlinePassed() bool {
+	return a.reader.feed.jobs.GetTime() >= a.startDeadline || a.workerDeadlineUs != 0 && a.Worker.ComputeDeadline(0) >= a.workerDeadlineUs
+}
+
 func (a *attempt) handleResult(result *keelsonv1.DeliveryResult) {
 	a.RecordAnswer()
 	a.Finish()
 	r, deliveredCount := a.reader, min(int(result.DeliveredCount), len(a.versions))
 	a.isInFlight, r.overdue, r.answerWait = false, nil, 0
 	r.isSlow = r.attempt != a || a.GetRunTime() > slowDeliveryDuration
-	if r.attempt == a && a.hasShortDeadline && deliveredCount == 0 && r.feed.jobs.GetTime() >= a.startDeadline {
+	if r.attempt == a && a.hasShortDeadline && deliveredCount == 0 && a.hasStartDeadlinePassed() {
 		r.advanceCursor(r.cursor, 0) // The worker may have refused the start, which is no failure of its handler.
 		return
 	}
@@ -424,7 +433,7 @@ func (a *attempt) finishDelivery(deliveredCount int, failure string) {
 		version, r.failureCount = a.versions[deliveredCount-1], 0
 	}
 	if deliveredCount == len(a.versions) {
-		r.changeLimit = min(2*r.changeLimit, maxDeliveryChanges)
+		r.changeLimit = min(2*max(r.changeLimit, r.feed.changeCount-a.initialChangeCount), maxDeliveryChanges)
 	} else if failure != "" || deliveredCount == 0 {
 		stats.FailedChangeDeliveries++
 		r.failureCount++

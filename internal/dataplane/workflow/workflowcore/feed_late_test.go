@@ -50,3 +50,25 @@ func TestLateSuccessAfterTheEndOfItsPrimaryIsIgnored(t *testing.T) {
 	f.advanceTime(time.Minute)
 	f.expectIdle()
 }
+
+// A queue in the worker delays each answer beyond the timeout, at any size of the delivery.
+func TestConsumerWithLongQueueHasBoundedLag(t *testing.T) {
+	const answerSeconds = 45
+	f := newFeedFixture(t)
+	f.addConsumer()
+	deliveriesByAnswerSecond := map[int][]sentDelivery{}
+	for second := range 10 * answerSeconds {
+		f.putValues("x=1")
+		f.advanceTime(time.Second)
+		deliveriesByAnswerSecond[second+answerSeconds], f.deliveries = f.deliveries, nil
+		for _, sent := range deliveriesByAnswerSecond[second] {
+			f.finishDelivery(sent, len(sent.Changes))
+		}
+		if lag := f.reported["a"].Lag; lag > 3*answerSeconds*time.Second {
+			t.Fatalf("the lag is %v after %d s, with answers that take %d s", lag, second, answerSeconds)
+		}
+	}
+	if count := f.service.GetStats().DeliveredChanges; count < 7*answerSeconds {
+		t.Errorf("%d of %d changes are delivered", count, 10*answerSeconds)
+	}
+}

@@ -272,6 +272,26 @@ func TestMissedStartKeepsSizeOfDeliveries(t *testing.T) {
 	testutil.RequireValue(t, "the changes of the next delivery", len(f.takeDelivery().Changes), 4)
 }
 
+// The reading of a busy worker's clock arrives late, so the deadline on that clock precedes the node's.
+func TestStartMissedOnWorkerClockKeepsSizeOfDeliveries(t *testing.T) {
+	f := newFeedFixture(t)
+	readingDelay := 2 * time.Second
+	f.changeConfig(func(config *Config) {
+		config.GetWorkerTime = func(_ dispatch.WorkerID, nodeTime time.Duration) int64 {
+			return (nodeTime + time.Hour - readingDelay).Microseconds()
+		}
+	})
+	f.addConsumer()
+	f.putValues("a=1")
+	sent := f.takeDelivery()
+	f.putValues("b=1", "c=1", "d=1")
+	f.advanceTime(feed.StartTimeout - time.Second)
+	readingDelay = 0
+	f.finishDelivery(sent, 0)
+	f.advanceTime(time.Second)
+	testutil.RequireValue(t, "the changes of the next delivery", len(f.takeDelivery().Changes), 4)
+}
+
 func TestPurgeWaitsForRetryOfEarlierPrimary(t *testing.T) {
 	f := newFeedFixture(t)
 	f.changeConfig(addWorkerClocks)

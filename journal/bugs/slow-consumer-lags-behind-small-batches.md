@@ -1,0 +1,24 @@
+# One failed delivery kept a slow consumer's batches small for minutes
+
+**Found by** an independent test of the connectors. A Python consumer of 512 partitions took 30 ms for each call, at 300 changes a second. Its lag exceeded 90 s, and a short retention gave it a gap.
+
+**Causes.** Both were in the node, so they applied to every SDK.
+
+- The deadline of a start precedes the node's own by the delay of the worker's last clock reading, which is long if handlers hold the GIL. A refusal between the two counted as a handler's error: 17 did in the first 18 s.
+- A failure cut the batch to half of the failed one, often to 1, and each success only doubled it. Behind a queue, each doubling takes one call from every partition. If that took over 30 s, each timeout also undid the doubling of the late success.
+
+**Fix.** The node also compares the deadline with the worker's clock, which every SDK sends with a refusal. A success raises the batch to at least twice the changes that were recorded during that attempt.
+That changes nothing for a consumer whose time is proportional to its changes and suffices, because fewer arrive during a call than it has.
+
+Three nodes and the consumer shared three cores with other runs. Each figure is one run. A change can wait for two rounds of calls in any case.
+
+| Python's call | One round | Before | After |
+|---|---|---|---|
+| Computes for 30 ms | 21 s | a lag of 89 s | 51 s |
+| Holds a lock for 80 ms | 41 s | 336 s after 360 s, and rising | at most 156 s, then 91 to 118 s |
+
+**Wrong guess.** That the SDK's rule for late tasks starved some deliveries. The run with the computing handler had no timeout.
+
+**Cost.** If a consumer's time is proportional to its changes, it stops at its cancellation, and it gets k times what it can handle, each success is followed by log2(k) further timeouts (computed).
+
+**Tests.** `TestStartMissedOnWorkerClockKeepsSizeOfDeliveries` and `TestConsumerWithLongQueueHasBoundedLag`.
