@@ -15,7 +15,7 @@ Three nodes and the consumer shared three cores with other runs. Each figure is 
 | Python's call | One round | Before | After |
 |---|---|---|---|
 | Computes for 30 ms | 21 s | a lag of 89 s | 51 s |
-| Holds a lock for 80 ms | 41 s | 336 s after 360 s, and rising | at most 156 s, then 91 to 118 s |
+| Holds a lock for 80 ms | 41 s | 336 s after 360 s, and rising | at most 160 s, then 91 to 118 s |
 
 **Wrong guess.** That the SDK's rule for late tasks starved some deliveries. The run with the computing handler had no timeout.
 

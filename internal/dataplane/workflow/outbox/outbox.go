@@ -218,7 +218,7 @@ func (o *outbox) removeEffects(batch *partition.Batch, stored *wire.OutboxContro
 	}
 	s.engine.Stats.DeliveredEffects += uint64(count)
 	s.addEffectCount(batch, -int64(count))
-	s.updatePurgeScans(o.key, -int64(count))
+	s.updateScans(o.key, -int64(count))
 	stored.FailureCount, stored.LastError = 0, ""
 	if retries := s.engine.dispatcher.FindPool(s.records, o.key.Destination, true); retries != nil {
 		retries.ClearFailures()

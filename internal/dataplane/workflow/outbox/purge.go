@@ -73,12 +73,14 @@ func (p *PurgeScan) RemoveOutboxes(lastPage record.OutboxPage, batch, indexDelet
 	}
 	if effectCount > 0 {
 		s.addEffectCount(batch, -int64(effectCount))
+		s.audit.subtractPurgedEffects(p.partitionKey, effectCount)
 	}
 	return effectCount
 }
 
-// updatePurgeScans follows a change of the number of effects in an outbox.
-func (s *Sender) updatePurgeScans(key record.OutboxKey, delta int64) {
+// updateScans follows a change of the number of effects in an outbox.
+func (s *Sender) updateScans(key record.OutboxKey, delta int64) {
+	s.audit.updateRecount(key, delta)
 	for scan := range s.purgeScans.IterateValues() {
 		if scan.partitionKey == key.Sender.ID && bytes.Compare(s.records.MakeOutboxKey(key, record.KindOutbox), scan.nextKey) < 0 {
 			scan.effectCount += delta

@@ -17,7 +17,7 @@ import (
 // An effect can also outlive its outbox: a discard can delete the control record alone, and an earlier release can have
 // drained such an outbox. The partition's count of effects then exceeds the sum of its outboxes. Each primary compares the
 // two, and after a difference scans the partition and corrects the count. The child of a split starts with the
-// count of its parent, and lowers that without a scan.
+// count of its parent, and lowers that without a search. If it has too many outboxes for one event, it adds them up in a scan.
 
 const (
 	// maxAuditedOutboxes bounds the outboxes that one event adds up. With more, the comparison waits for auditRetryDelay.
@@ -78,7 +78,7 @@ func (s *Sender) adoptEffects(key record.OutboxKey) (isLoaded bool) {
 	stored.Control.Tail = sequences[1] + 1
 	var batch partition.Batch
 	s.putChangedOutbox(&batch, adopted)
-	s.updatePurgeScans(key, int64(stored.CountEffects()-previousCount))
+	s.updateScans(key, int64(stored.CountEffects()-previousCount))
 	records.Propose(batch, func(succeeded bool) {
 		if succeeded {
 			s.releaseEffects(adopted)
@@ -94,12 +94,17 @@ type audit struct {
 	// searchCursor is the start of the next slice of search. isSearched is true once that has ended.
 	searchCursor []byte
 	isSearched   bool
+	// While recount runs, recountSum follows the number of effects in the outboxes below recountCursor.
+	recount       *job.Scan
+	recountCursor []byte
+	recountSum    int64
 }
 
 func newAudit(sender *Sender) *audit {
 	a := &audit{sender: sender}
 	a.comparison = sender.jobs.NewScan(job.NoSpace, a.compareCounts)
 	a.search = sender.jobs.NewScan(job.WriteSpace, a.searchEffects)
+	a.recount = sender.jobs.NewScan(job.WriteSpace, a.recountEffects)
 	return a
 }
 
@@ -121,19 +126,67 @@ func (a *audit) compareCounts() job.Result {
 	switch counters := &records.Counters; {
 	case !records.TryReadCounters() || !isLoaded:
 		return job.Load()
+	case !isComplete && counters.EffectExcess == record.ExcessOfSplit:
+		a.resetRecount()
+		a.recount.Start()
 	case !isComplete || !job.WriteSpace.IsAvailable(records):
 		return job.Repeat(auditRetryDelay)
 	case sum >= counters.EffectCount && counters.EffectExcess == record.ExcessUnexplained:
 	case sum >= counters.EffectCount || a.isSearched || counters.EffectExcess == record.ExcessOfSplit:
-		var batch partition.Batch
-		counters.EffectCount, counters.EffectExcess = min(sum, counters.EffectCount), record.ExcessUnexplained
-		records.SaveEffectCount(&batch)
-		records.Propose(batch, nil)
+		a.lowerCount(sum)
 	default:
 		a.searchCursor = records.GetScanStart()
 		a.search.Start()
 	}
 	return job.Finish()
+}
+
+func (a *audit) lowerCount(sum uint64) {
+	records := a.sender.records
+	var batch partition.Batch
+	records.Counters.EffectCount, records.Counters.EffectExcess = min(sum, records.Counters.EffectCount), record.ExcessUnexplained
+	records.SaveEffectCount(&batch)
+	records.Propose(batch, nil)
+}
+
+func (a *audit) resetRecount() { a.recountCursor, a.recountSum = a.sender.records.GetScanStart(), 0 }
+
+// recountEffects removes the effects of the sibling from the count.
+func (a *audit) recountEffects() job.Result {
+	records := a.sender.records
+	if records.Counters.EffectExcess == record.ExcessOfSplit {
+		rows, next, isLoaded := records.ReadRows(a.recountCursor, record.KindOutbox)
+		if !isLoaded {
+			return job.Load()
+		}
+		for _, row := range rows {
+			stored := record.DecodeOutbox(row.Workflow, row.Suffix, row.Value)
+			a.recountSum += int64(stored.CountEffects())
+		}
+		if a.recountCursor = next; next != nil {
+			return job.Continue(0)
+		}
+		a.lowerCount(uint64(max(a.recountSum, 0)))
+	}
+	return job.Finish().Then(a.comparison.Start)
+}
+
+// updateRecount follows a change of the number of effects in an outbox.
+func (a *audit) updateRecount(key record.OutboxKey, delta int64) {
+	if a.recount.IsRunning() && bytes.Compare(a.sender.records.MakeOutboxKey(key, record.KindOutbox), a.recountCursor) < 0 {
+		a.recountSum += delta
+	}
+}
+
+// subtractPurgedEffects follows the deletion of all outboxes of partitionKey, which had effectCount effects.
+func (a *audit) subtractPurgedEffects(partitionKey string, effectCount uint64) {
+	switch prefix := a.sender.records.MakeIDPrefix(partitionKey, record.KindOutbox); {
+	case !a.recount.IsRunning():
+	case bytes.HasPrefix(a.recountCursor, prefix):
+		a.resetRecount()
+	case bytes.Compare(prefix, a.recountCursor) < 0:
+		a.recountSum -= int64(effectCount)
+	}
 }
 
 // sumOutboxes returns the number of effects in the outboxes that the schedule names. isComplete is false if those are too

@@ -158,7 +158,7 @@ func (s *Sender) removeRequest(batch *partition.Batch, key record.OutboxKey) {
 		batch.Delete(s.records.MakeEffectKey(key, 0))
 		s.deleteOutbox(batch, stored)
 		s.addEffectCount(batch, -1)
-		s.updatePurgeScans(key, -1)
+		s.updateScans(key, -1)
 	}
 }
 

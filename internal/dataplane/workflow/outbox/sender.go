@@ -134,7 +134,7 @@ func (s *Sender) StoreEffects(batch *partition.Batch, sender record.Key, effects
 		}
 		batch.Put(s.records.MakeEffectKey(key, outboxes[index].Control.Tail), s.records.EncodeRecord(&messages[effectIndex]))
 		outboxes[index].Control.Tail++
-		s.updatePurgeScans(key, 1)
+		s.updateScans(key, 1)
 	}
 	for _, changed := range outboxes {
 		s.putChangedOutbox(batch, changed)

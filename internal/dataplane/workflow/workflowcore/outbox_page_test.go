@@ -1,9 +1,12 @@
 package workflowcore
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -130,4 +133,35 @@ func TestFailoverDuringPagesOfPurgeChangesNothing(t *testing.T) {
 	f.failOver(true)
 	f.expectCode(response, wire.Code_CODE_NOT_PRIMARY)
 	testutil.RequireValue(t, "the effect count", f.describeWorkflow("a").UndeliveredEffectCount, testOutboxCount)
+}
+
+// The child of a split adds up its outboxes in slices. A step and a purge follow each number of them.
+func TestEffectCountOfParentIsCorrectedInChildWithManyOutboxes(t *testing.T) {
+	const outboxesPerWorkflow = record.SliceRows + 1
+	for tickCount := range 12 {
+		f := newFixture(t)
+		f.addWorker(1)
+		result := &keelsonv1.TaskResult{}
+		for index := range outboxesPerWorkflow {
+			result.Effects = append(result.Effects, &keelsonv1.Effect{WorkflowType: testType, WorkflowId: fmt.Sprint(index), Method: "method"})
+		}
+		for _, workflowID := range []string{"a", "b", "c"} {
+			f.runCall(workflowID, proto.CloneOf(result))
+		}
+		f.rewriteRecords(record.KindEffectCount, func([]byte) []byte { return record.MakeChildEffectCount(binary.AppendUvarint(nil, 1000)) })
+		f.transfers = nil
+		f.submitRequest(makeCall("a", ""))
+		for range tickCount {
+			f.primary.Commit()
+			f.service.Tick()
+			f.finishLoads()
+		}
+		f.primary.SetCold(false)
+		f.primary.Commit()
+		f.finishTask(f.tasks[0], &keelsonv1.TaskResult{Effects: result.Effects[:3]})
+		f.invokeMethod(MethodPurge, &keelsonv1.PurgeRequest{PartitionKey: "b"})
+		f.advanceTime(0)
+		testutil.RequireValue(t, fmt.Sprintf("the undelivered effects with changes after %d ticks", tickCount),
+			f.service.GetStats().UndeliveredEffects, 2*outboxesPerWorkflow+3)
+	}
 }
