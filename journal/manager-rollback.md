@@ -38,5 +38,4 @@ One run of `go test ./test/durability/rollback -run Measure -measure`, on 4 core
 
 - If the lost history has skipped further, the numbers are lower than its until its holder returns. A consumer that has seen those takes new changes for old ones meanwhile.
 - A primary that has run since before the snapshot needs no promotion if a restored voter completes its quorum. No fork exists then. The rebuild that the holder's return causes keeps the holder's history, and quarantines the other.
-- A manager that is restored alone can promote a second primary under a number whose first one has reached no other voter.
 - Below cluster version 6 there is only the skip.

@@ -47,6 +47,16 @@ func (se *Selector) HasUnpromotableVoter(p *view.Partition, a *view.Attempt) boo
 	})
 }
 
+// OwnsNumber reports whether the running processes of a quorum were the first to promise the pending number. Otherwise a manager
+// that has since been rolled back may have promoted a replica under it. A process that has promised it to such a manager has
+// high-water marks that stop the restored members.
+func OwnsNumber(p *view.Partition, a *view.Attempt) bool {
+	return p.HasQuorum(func(m state.Member) bool {
+		s := view.FindAnswer(a.Answers, m)
+		return s.IsSealed() && s.IsFirstPromise
+	})
+}
+
 func (se *Selector) GetSealDeadline(p *view.Partition, a *view.Attempt, isEssential bool) time.Duration {
 	if a.QuorumTime == 0 {
 		a.QuorumTime = se.term.Now

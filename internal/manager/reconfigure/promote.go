@@ -31,6 +31,10 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 		rc.failAttempt(p, 0, "a replica that has restarted needs a new number to become the primary")
 		return
 	}
+	if choice.HasSource && !promotion.OwnsNumber(p, a) {
+		rc.failAttempt(p, 0, "a needed voter had promised the number before")
+		return
+	}
 	if primary == nil && choice.IsDelayed() {
 		rc.selector.AwaitHolders(p, a, choice.Delay)
 		if rc.term.Now >= p.Task.DoubtWait.StartTime+promotion.SealedWaitDelay {

@@ -276,6 +276,7 @@ func (rc *Reconfigurer) HandleAttemptResponse(p *view.Partition, sender state.Me
 			view.CompareLogs(response, s.Response) > 0
 		if s != nil && s.Response == nil || hasPrefetched {
 			s.Response, s.Incarnation = response, rc.nodes.GetNode(s.Node).Condition.Incarnation
+			s.IsFirstPromise = s.IsFirstPromise || response.Promotable
 			rc.tables.RecordConsistency(p, sender, response.Consistent && !response.Damaged || !s.IsSealed())
 		} else if sender == a.Primary && response.Type == wire.ResponseType_RESPONSE_TYPE_REFUSED && !a.IsReady &&
 			!a.HasFailed {

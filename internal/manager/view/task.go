@@ -135,6 +135,8 @@ type Answer struct {
 	Seal, Prefetch Resender
 	// LacksOrigin is true if the SEAL could not create this initial member of a child, because the origin was unknown.
 	LacksOrigin bool
+	// IsFirstPromise is true if no earlier process of the replica can have promised the number.
+	IsFirstPromise bool
 }
 
 // Reason is why an attempt began.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,32 +46,24 @@ func TestLeaderChangeBeforeSealKeepsReportOfLongerLog(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The first primary of the number has reached no other voter.
-func TestManagerThatIsRestoredAlonePromotesNoSecondPrimary(t *testing.T) {
-	violation := runScriptOfKnownBug(t, 3, "number reused", func(s *script) {
-		manager := s.managers[0]
-		files := manager.device.files.Clone()
-		s.dropMessages(func(_, _ *machine, message any) bool {
-			_, isPeerMessage := message.(*wire.PeerMessage)
-			return isPeerMessage
-		})
-		var promoted *node
-		s.hooks.onCommand.subscribe(func(event commandEvent) {
-			if event.command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE {
-				promoted = event.receiver
-			}
-		})
-		s.primary.restartAfter(0, false)
-		s.waitUntil("a replica is promoted", func() bool { return promoted != nil })
-		s.runFor(10 * time.Millisecond)
-		s.stopNodes(s.nodes...)
+// The former primary is cut off while the others write under a higher number. It then continues with the restored voter.
+func TestPrimaryFromBeforeRestoreOfManagerStartsNoSecondHistory(t *testing.T) {
+	violation := runScriptOfKnownBug(t, 3, "committed entry lost", func(s *script) {
+		former, restored, holder := s.primary, s.secondaries[0], s.secondaries[1]
+		manager, snapshot := s.managers[0], captureSnapshot(s.world, restored)
+		s.dropMessages(func(from, to *machine, _ any) bool { return from == former.machine || to == former.machine })
+		s.runFor(2 * time.Second)
+		s.commitWrite()
+		s.stopNodes(restored, holder)
+		getState[snapshotFaults](s.world).isManagerRestored, s.injector.hasLostMarks = true, true
 		manager.stopProcess(true)
-		manager.device.restoreLog(files, restoreBlocks)
+		manager.device.restoreLog(snapshot.memberFiles[0], restoreBlocks)
+		s.restoreImageUnseen(restored, snapshot.nodeImage, restoreBlocks)
 		s.runFor(time.Second)
 		s.network.filter = nil
-		getState[snapshotFaults](s.world).isManagerRestored = true
-		s.startWithManager(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == promoted })...)
+		s.startWithManager(restored)
 		s.commitWrite()
+		s.requireQuarantineOfHolder(holder)
 	})
 	knownbug.ExpectFailure(t, violation)
 }

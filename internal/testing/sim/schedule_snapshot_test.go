@@ -208,6 +208,35 @@ func TestRestoredManagerPromotesNoUsedNumber(t *testing.T) {
 	})
 }
 
+// The first primary of the number has reached no other voter.
+func TestManagerThatIsRestoredAlonePromotesNoSecondPrimary(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		manager := s.managers[0]
+		files := manager.device.files.Clone()
+		s.dropMessages(func(_, _ *machine, message any) bool {
+			_, isPeerMessage := message.(*wire.PeerMessage)
+			return isPeerMessage
+		})
+		var promoted *node
+		s.hooks.onCommand.subscribe(func(event commandEvent) {
+			if event.command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE {
+				promoted = event.receiver
+			}
+		})
+		s.primary.restartAfter(0, false)
+		s.waitUntil("a replica is promoted", func() bool { return promoted != nil })
+		s.runFor(10 * time.Millisecond)
+		s.stopNodes(s.nodes...)
+		manager.stopProcess(true)
+		manager.device.restoreLog(files, restoreBlocks)
+		s.runFor(time.Second)
+		s.network.filter = nil
+		getState[snapshotFaults](s.world).isManagerRestored = true
+		s.startWithManager(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == promoted })...)
+		s.commitWrite()
+	})
+}
+
 // startRebuildWithReport leaves a write of a copy on holder alone, which answers the rebuild and is then stopped.
 func (s *script) startRebuildWithReport() (holder *node) {
 	holder, copied, lagging := s.primary, s.secondaries[0], s.secondaries[1]

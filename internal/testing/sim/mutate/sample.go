@@ -18,6 +18,9 @@ var _ = registerMutants([]mutant{
 	{name: "unpromotable-voter-awaited", testPackage: "manager/leader", test: "TestFailoverProposesAgainForReplicasAdmittedAfterProposal", edits: []edit{{
 		"manager/reconfigure/promote.go", " && rc.selector.HasUnpromotableVoter(p, a) {", " && false {",
 	}}},
+	{name: "earlier-promise-counts", testPackage: "testing/sim", test: "TestManagerThatIsRestoredAlonePromotesNoSecondPrimary", edits: []edit{{
+		"manager/reconfigure/promote.go", "choice.HasSource && !promotion.OwnsNumber(p, a) {", "false {",
+	}}},
 	{name: "delayed-message-informs-node", testPackage: "node/agent", test: "TestMessageForEarlierProcessLeavesNodeUninformed", edits: []edit{{
 		"node/agent/agent.go", "Uninformed: !a.isInformed", "Uninformed: a.managers.term == 0",
 	}}},
