@@ -121,6 +121,58 @@ func TestCancelledOrExpiredWorkDoesNotStart(t *testing.T) {
 	})
 }
 
+func TestLateSuccessCountsUnlessHandlerCanHaveSeenCancellation(t *testing.T) {
+	for name, test := range map[string]struct {
+		handle        func(ctx context.Context)
+		expectedCount uint32
+	}{
+		"waits for Done": {func(ctx context.Context) { <-ctx.Done() }, 0},
+		"waits for a child": {func(ctx context.Context) {
+			child, cancel := context.WithTimeout(ctx, time.Hour)
+			defer cancel()
+			<-child.Done()
+		}, 0},
+		"polls Err": {func(ctx context.Context) {
+			for ctx.Err() == nil {
+				time.Sleep(time.Second)
+			}
+		}, 0},
+		"polls Cause": {func(ctx context.Context) {
+			for context.Cause(ctx) == nil {
+				time.Sleep(time.Second)
+			}
+		}, 0},
+		"checks Err only at its start": {func(ctx context.Context) {
+			if ctx.Err() == nil {
+				time.Sleep(time.Minute)
+			}
+		}, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			worker := NewWorker(Config{})
+			worker.RegisterSink("sink", func(ctx context.Context, _ Effect) error { test.handle(ctx); return nil })
+			worker.RegisterSubscription("subscription", Subscription{
+				HandleChanges: func(ctx context.Context, _ string, _ []Change) error { test.handle(ctx); return nil },
+			})
+			stream := scriptedStream{make(chan *keelsonv1.NodeBatch), make(chan *keelsonv1.WorkerBatch, 16)}
+			go func() { _ = worker.Serve(t.Context(), stream) }()
+			defer close(stream.toWorker)
+			stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
+				{Id: 1, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}}, {Id: 2, Subscription: "subscription", Changes: []*keelsonv1.Change{{}}},
+			}}
+			time.Sleep(time.Second)
+			stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2}}
+			for resultCount := 0; resultCount < 2; {
+				for _, result := range (<-stream.fromWorker).DeliveryResults {
+					resultCount++
+					testutil.RequireValue(t, "the delivered count of a handler that "+name, result.DeliveredCount, test.expectedCount)
+					testutil.RequireValue(t, "whether it counts after the cancellation", result.CountsAfterCancellation, true)
+				}
+			}
+		})
+	}
+}
+
 func TestSuspendCountsTowardsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var startCount, suspendedTime atomic.Int64

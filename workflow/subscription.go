@@ -127,7 +127,8 @@ func (w *Worker) deliverChanges(current *execution, result *keelsonv1.DeliveryRe
 	if err := current.checkStart(); err != nil {
 		return err
 	}
-	if err := subscription.HandleChanges(current.getContext(), delivery.Table, changes); err != nil {
+	ctx := &watchedContext{Context: current.getContext()}
+	if err := ctx.checkResult(subscription.HandleChanges(ctx, delivery.Table, changes)); err != nil {
 		return err
 	}
 	result.DeliveredCount = uint32(len(changes))

@@ -61,7 +61,8 @@ type Effect struct {
 func (e Effect) Decode(pointer any) error { return codec.DecodeAny(e.Payload, pointer) }
 
 // Sink passes an effect to an outside system. After an error the effect is retried, and the workflow's later effects
-// for this sink wait. It is called concurrently for different workflows.
+// for this sink wait. It is called concurrently for different workflows. If it uses ctx, the effect is also retried after a
+// return that follows the cancellation.
 type Sink func(ctx context.Context, effect Effect) error
 
 // sinkFunction is a sink with an encoded output.
@@ -172,6 +173,7 @@ const deliveryReportInterval = time.Second
 func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryResult) error {
 	ctx := current.getContext()
 	delivery := current.delivery
+	result.CountsAfterCancellation = true
 	if delivery.Subscription != "" {
 		return w.deliverChanges(current, result)
 	}
@@ -189,7 +191,7 @@ func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryR
 	}
 	start, failureCount := time.Now(), int(delivery.FailureCount)
 	for _, effect := range delivery.Effects {
-		sinkContext := w.extractMetadata(ctx, effect.Metadata)
+		sinkContext := &watchedContext{Context: w.extractMetadata(ctx, effect.Metadata)}
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 || w.hasDeadlinePassed(delivery.RequestDeadlineUs) {
 			return errRequestTimedOut
 		}
@@ -203,6 +205,9 @@ func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryR
 			IdempotencyKey: effect.IdempotencyKey, Table: delivery.Table, Type: delivery.Type, WorkflowID: delivery.WorkflowId, Payload: effect.Payload,
 			Metadata: effect.Metadata, FailureCount: failureCount,
 		})
+		if delivery.RequestTimeoutMs == 0 {
+			err = sinkContext.checkResult(err)
+		}
 		if err != nil {
 			_, result.IsPermanent = errors.AsType[permanentError](err)
 			return err

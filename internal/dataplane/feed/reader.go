@@ -415,7 +415,8 @@ func (a *attempt) handleResult(result *keelsonv1.DeliveryResult) {
 		return
 	}
 	// A late success counts too, or a consumer that is slower than the timeout would get the same changes for ever.
-	if r.attempt == a || deliveredCount > 0 && a.versions[deliveredCount-1] > r.cursor && r.gap == "" && !r.feed.isStopped {
+	isLateSuccess := result.CountsAfterCancellation && deliveredCount > 0 && a.versions[deliveredCount-1] > r.cursor
+	if r.attempt == a || isLateSuccess && r.gap == "" && !r.feed.isStopped {
 		r.losses = dispatch.LossCounts{}
 		a.finishDelivery(deliveredCount, result.Error)
 	}

@@ -173,7 +173,7 @@ func (o *feedOracle) observeGap(record *partitionRecord, subscriptionID uint64, 
 // consumeDelivery is the handler of each subscription.
 func (o *feedOracle) consumeDelivery(delivery *keelsonv1.Delivery) *keelsonv1.DeliveryResult {
 	w := o.world
-	result := &keelsonv1.DeliveryResult{Id: delivery.Id}
+	result := &keelsonv1.DeliveryResult{Id: delivery.Id, CountsAfterCancellation: true}
 	if delivery.Gap != "" {
 		w.counters["path: gap of a subscription reported"]++
 		o.hasReportedGap[delivery.Subscription] = true

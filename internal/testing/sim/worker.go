@@ -151,7 +151,7 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 			getState[requestOracle](w).runAttempt(s, delivery)
 			continue
 		}
-		result := &keelsonv1.DeliveryResult{Id: delivery.Id}
+		result := &keelsonv1.DeliveryResult{Id: delivery.Id, CountsAfterCancellation: true}
 		for _, effect := range delivery.Effects {
 			delivered := checker.Delivery{
 				IdempotencyKey: effect.IdempotencyKey, WorkflowID: delivery.WorkflowId, Cents: int64(binary.BigEndian.Uint64(effect.Payload)),

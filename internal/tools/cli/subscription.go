@@ -207,10 +207,14 @@ func (s *commandSession) tailSubscription(worker *workflow.Worker, name string, 
 func makeChangePrinter(writer io.Writer) func(ctx context.Context, changes []workflow.Change) error {
 	permit := semaphore.NewWeighted(1)
 	return func(ctx context.Context, changes []workflow.Change) error {
-		if err := permit.Acquire(ctx, 1); err != nil {
+		// A write that ends after the timeout would not count if this function had waited for ctx.Done.
+		if err := permit.Acquire(context.WithoutCancel(ctx), 1); err != nil {
 			return err
 		}
 		defer permit.Release(1)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		var lines bytes.Buffer
 		for _, change := range changes {
 			if err := (output{writer: &lines}).printJSON(makeChangeLine(change)); err != nil {

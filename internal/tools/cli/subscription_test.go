@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/workflow"
@@ -22,8 +23,11 @@ func TestTailSkipsDeliveryThatIsCancelledBehindSlowReader(t *testing.T) {
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), 1)
 		defer cancel()
-		testutil.RequireValue(t, "the error", printChanges(ctx, []workflow.Change{{PartitionKey: "second"}}), context.DeadlineExceeded)
+		result := make(chan error)
+		go func() { result <- printChanges(ctx, []workflow.Change{{PartitionKey: "second"}}) }()
+		time.Sleep(time.Second)
 		lines, err := io.ReadAll(reader)
+		testutil.RequireValue(t, "the error", <-result, context.DeadlineExceeded)
 		testutil.RequireNoError(t, err)
 		testutil.RequireValue(t, "the line count", strings.Count(string(lines), "\n"), 1)
 	})

@@ -243,7 +243,7 @@ type NodeBatch struct {
 	StepOutcomes []*StepOutcome         `protobuf:"bytes,3,rep,name=step_outcomes,json=stepOutcomes,proto3" json:"step_outcomes,omitempty"`
 	Deliveries   []*Delivery            `protobuf:"bytes,4,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// Tasks and deliveries that must not start, and whose handlers the worker cancels. The node rejects their results, except
-	// for that of a request whose workflow has ended.
+	// for that of a request whose workflow has ended, and one with DeliveryResult.counts_after_cancellation.
 	CancelledIds []uint64 `protobuf:"varint,5,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
 	// The first batch of a stream has one. A later one replaces the earlier ones of all streams.
 	Assignment *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
@@ -1885,9 +1885,12 @@ type DeliveryResult struct {
 	// The result of a request with a delivered_count of 1. More than 1 MiB makes the attempt a failed one.
 	Output []byte `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
 	// With error, ends a request with REPLY_STATUS_FAILED. The node ignores it for any other effect, and retries that.
-	IsPermanent   bool `protobuf:"varint,5,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPermanent bool `protobuf:"varint,5,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	// delivered_count includes no handler that may have returned early because the delivery was cancelled. The node then
+	// accepts it after the delivery's timeout too.
+	CountsAfterCancellation bool `protobuf:"varint,6,opt,name=counts_after_cancellation,json=countsAfterCancellation,proto3" json:"counts_after_cancellation,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DeliveryResult) Reset() {
@@ -1951,6 +1954,13 @@ func (x *DeliveryResult) GetOutput() []byte {
 func (x *DeliveryResult) GetIsPermanent() bool {
 	if x != nil {
 		return x.IsPermanent
+	}
+	return false
+}
+
+func (x *DeliveryResult) GetCountsAfterCancellation() bool {
+	if x != nil {
+		return x.CountsAfterCancellation
 	}
 	return false
 }
@@ -2131,13 +2141,14 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\bmetadata\x18( \x03(\v2$.keelson.v1.SinkEffect.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x01\n" +
 	"\x0eDeliveryResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x0fdelivered_count\x18\x02 \x01(\rR\x0edeliveredCount\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x16\n" +
 	"\x06output\x18\x04 \x01(\fR\x06output\x12!\n" +
-	"\fis_permanent\x18\x05 \x01(\bR\visPermanent*Q\n" +
+	"\fis_permanent\x18\x05 \x01(\bR\visPermanent\x12:\n" +
+	"\x19counts_after_cancellation\x18\x06 \x01(\bR\x17countsAfterCancellation*Q\n" +
 	"\bTaskKind\x12\x15\n" +
 	"\x11TASK_KIND_HANDLER\x10\x00\x12\x11\n" +
 	"\rTASK_KIND_RUN\x10\x01\x12\x1b\n" +

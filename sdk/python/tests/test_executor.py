@@ -78,7 +78,8 @@ def test_subscription_gets_changes_and_gaps() -> None:
     ]
     change = Change(partition_key="key", version=5, configuration_number=2, time=1_000_000, mutations=mutations)
     assert node.deliver(subscription="search", table="table", changes=[change]).delivered_count == 1
-    assert node.deliver(subscription="search", table="table", gap="too old") == DeliveryResult(id=1)
+    result = node.deliver(subscription="search", table="table", gap="too old")
+    assert result == DeliveryResult(id=1, counts_after_cancellation=True)
     expected = keelson.Change(
         table="table",
         partition_key="key",
@@ -213,6 +214,19 @@ def test_tasks_wait_for_a_turn_and_delay_no_other_method(monkeypatch: pytest.Mon
         assert started.empty()
     finally:
         is_finished.set()
+
+
+@pytest.mark.parametrize(("method", "expected_count"), [("wait", 0), ("is_set", 0), (None, 1)])
+def test_late_success_counts_unless_sink_has_seen_cancellation(method: str | None, expected_count: int) -> None:
+    def run_sink(effect: keelson.Effect[int]) -> None:
+        assert not effect.cancelled.is_set()
+        node._executor.handle_batch(NodeBatch(cancelled_ids=[1]))
+        if method:
+            assert getattr(effect.cancelled, method)()
+
+    node = ScriptedNode(Registry({}, {"sink": (run_sink, int)}, {}))
+    result = node.deliver(sink="sink", effects=[worker_pb2.SinkEffect(payload=b"1")])
+    assert (result.delivered_count, result.counts_after_cancellation) == (expected_count, True)
 
 
 def test_cancelled_or_expired_work_does_not_start() -> None:

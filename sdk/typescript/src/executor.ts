@@ -21,6 +21,7 @@ import type { StartQueue } from "./start-queue.js";
 import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
 import { convertChange, REPLACEMENT_GAP, type ServedSubscriptions, type Subscription } from "./subscription.js";
+import { callWatchingSignal } from "./watched-signal.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 
 /** The node checks the exact limits of a step. A result or a read above these would instead close the whole stream. */
@@ -256,16 +257,17 @@ export class Executor {
         checkResult(await subscription.handleGap?.(gap, table));
         if (isReplaced) throw new Error(gap);
       } else {
-        checkResult(await subscription.handleChanges(changes.map(convertChange), table, signal));
+        const converted = changes.map(convertChange);
+        checkResult(await callWatchingSignal(signal, () => subscription.handleChanges(converted, table, signal)));
       }
-      this.stream.send({ deliveryResults: [{ id, deliveredCount: changes.length }] });
+      this.stream.send({ deliveryResults: [{ id, deliveredCount: changes.length, countsAfterCancellation: true }] });
     } catch (error) {
       this.stream.send({ deliveryResults: [{ id, error: formatError(error) }] });
     }
   }
 
   async #answerDelivery(delivery: Delivery, deadline: number, signal: AbortSignal): Promise<void> {
-    const result = create(DeliveryResultSchema, { id: delivery.id });
+    const result = create(DeliveryResultSchema, { id: delivery.id, countsAfterCancellation: true });
     const timeoutMs = Number(delivery.requestTimeoutMs);
     // A paused node would not cancel the attempt at the timeout.
     const abortAttempt = () => this.#running.get(delivery.id)?.abort(new FencedError("the request has timed out"));
@@ -292,7 +294,8 @@ export class Executor {
         };
         if (performance.now() >= deadline || hasDeadlinePassed(delivery))
           throw new Error("the request has timed out before its attempt");
-        const output = checkResult(await sink(effect, signal));
+        const callSink = () => sink(effect, signal);
+        const output = checkResult(await (timeoutMs > 0 ? callSink() : callWatchingSignal(signal, callSink)));
         if (timeoutMs > 0) result.output = encodeOutput(output);
         result.deliveredCount++;
       }

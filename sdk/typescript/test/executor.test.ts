@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import os from "node:os";
 import { test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
@@ -117,6 +118,40 @@ test("a delivery fails if its function returns a generator", async () => {
   });
   while (sent.length < 2) await setTimeout(10);
   for (const { deliveryResults } of sent) assert.match(deliveryResults[0]?.error ?? "", /has returned a generator/);
+});
+
+test("a late success counts unless the handler can have seen the abort", async () => {
+  type Handler = (signal: AbortSignal, released: Promise<unknown>) => Promise<unknown>;
+  const cases: [Handler, number][] = [
+    [(signal) => new Promise((resolve) => signal.addEventListener("abort", resolve)), 0],
+    [(signal) => new Promise((resolve) => Object.assign(signal, { onabort: resolve })), 0],
+    [(signal) => once(AbortSignal.any([signal]), "abort"), 0],
+    [(signal) => setTimeout(3_600_000, 0, { signal }).catch(() => {}), 0],
+    [(signal, released) => released.then(() => signal.aborted), 0],
+    [(_, released) => released, 1],
+  ];
+  for (const [handle, expectedCount] of cases) {
+    const gate = new EventTarget();
+    const runHandler = async (signal: AbortSignal) => void (await handle(signal, once(gate, "release")));
+    const { sent, deliverBatch } = startExecutor({
+      workflows: new Map(),
+      sinks: new Map([["sink", (_: unknown, signal: AbortSignal) => runHandler(signal)]]),
+      subscriptions: new Map([["subscription", { handleChanges: (_changes, _table, signal) => runHandler(signal) }]]),
+      limiter: new ConcurrencyLimiter(),
+    });
+    await deliverBatch({
+      deliveries: [
+        { id: 1n, sink: "sink", effects: [{ payload: new TextEncoder().encode("1") }] },
+        { id: 2n, subscription: "subscription", changes: [{}] },
+      ],
+    });
+    await deliverBatch({ cancelledIds: [1n, 2n] });
+    gate.dispatchEvent(new Event("release"));
+    await deliverBatch({});
+    const results = sent.flatMap((batch) => batch.deliveryResults);
+    const counts = results.map((result) => (result.countsAfterCancellation ? result.deliveredCount : 0));
+    assert.deepEqual(counts, [expectedCount, expectedCount], String(handle));
+  }
 });
 
 test("cancelled or expired work does not start", async () => {

@@ -170,7 +170,7 @@ func (d *delivery) handleResult(result *keelsonv1.DeliveryResult) {
 	d.RecordAnswer()
 	d.Finish()
 	if d.outbox.delivery != d {
-		if result.DeliveredCount > 0 && d.member != nil && !d.outbox.key.IsSinkRequest() {
+		if result.CountsAfterCancellation && result.DeliveredCount > 0 && d.member != nil && !d.outbox.key.IsSinkRequest() {
 			d.acceptLateSuccess(min(result.DeliveredCount, d.effectCount))
 		}
 		return

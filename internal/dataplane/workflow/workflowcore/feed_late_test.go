@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/feed"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // sendOverdueDelivery returns a delivery of "x=1" whose repetition has just timed out too.
@@ -26,6 +27,30 @@ func TestLateSuccessOfAConsumerAcknowledgesItsChanges(t *testing.T) {
 	testutil.RequireValue(t, "the count of repetitions before the answer", len(f.deliveries), 0)
 	f.finishDelivery(sent, 1)
 	f.expectChanges("x=2")
+}
+
+// finishUnmarkedDelivery answers like a worker of 0.5.0, whose handler may have returned because of the cancellation.
+func (f *fixture) finishUnmarkedDelivery(sent sentDelivery) {
+	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{DeliveryResults: []*keelsonv1.DeliveryResult{{Id: sent.Id, DeliveredCount: 1}}})
+	f.finishLoads()
+}
+
+func TestUnmarkedResultOfCancelledDeliveryAcknowledgesNoChange(t *testing.T) {
+	f := newFeedFixture(t)
+	f.finishUnmarkedDelivery(f.sendOverdueDelivery())
+	f.advanceTime(feed.DeliveryTimeout - time.Second)
+	f.expectChanges("x=1")
+}
+
+func TestUnmarkedResultOfCancelledDeliveryRemovesNoEffect(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", makeSinkResult("charge"))
+	for len(f.cancelledIDs) == 0 {
+		f.advanceTime(10 * time.Millisecond)
+	}
+	f.finishUnmarkedDelivery(f.deliveries[0])
+	testutil.RequireValue(t, "the undelivered effects", f.describeWorkflow("a").UndeliveredEffectCount, 1)
 }
 
 func TestDeliveryWithoutAnswerIsRepeatedAtGrowingIntervals(t *testing.T) {

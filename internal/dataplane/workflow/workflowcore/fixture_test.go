@@ -242,7 +242,9 @@ func (f *fixture) runCall(workflowID string, result *keelsonv1.TaskResult) *repl
 
 func (f *fixture) finishDelivery(sent sentDelivery, deliveredCount int) {
 	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{
-		DeliveryResults: []*keelsonv1.DeliveryResult{{Id: sent.Id, DeliveredCount: uint32(deliveredCount), Error: "the sink is down"}},
+		DeliveryResults: []*keelsonv1.DeliveryResult{
+			{Id: sent.Id, DeliveredCount: uint32(deliveredCount), Error: "the sink is down", CountsAfterCancellation: true},
+		},
 	})
 	f.finishLoads()
 }

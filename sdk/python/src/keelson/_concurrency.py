@@ -19,11 +19,28 @@ _RESERVED_THREAD_COUNT = 12
 logger = logging.getLogger("keelson")
 
 
+class WatchedEvent(threading.Event):
+    """An event that records whether anyone has found it set."""
+
+    is_observed = False
+
+    def is_set(self) -> bool:
+        return self._record_observation(super().is_set())
+
+    def wait(self, timeout: float | None = None) -> bool:
+        return self._record_observation(super().wait(timeout))
+
+    def _record_observation(self, is_set: bool) -> bool:
+        if is_set:
+            self.is_observed = True
+        return is_set
+
+
 class Cancellation:
     """The end of a task or a delivery."""
 
     def __init__(self) -> None:
-        self.event = threading.Event()
+        self.event = WatchedEvent()
         self._lock = threading.Lock()
         self._callbacks: set[Callable[[], None]] = set()
 

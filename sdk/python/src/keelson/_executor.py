@@ -259,7 +259,7 @@ class Executor:
         return result
 
     def _answer_delivery(self, delivery: Delivery, deadline: float | None, cancellation: Cancellation) -> WorkerBatch:
-        result = DeliveryResult(id=delivery.id)
+        result = DeliveryResult(id=delivery.id, counts_after_cancellation=True)
         try:
             self._wait_for_start(delivery, True, cancellation)
             if delivery.subscription:
@@ -300,6 +300,8 @@ class Executor:
                 if len(encoded) > _MAX_OUTPUT_BYTES:
                     raise ValueError(f"output is {len(encoded)} bytes; the limit is {_MAX_OUTPUT_BYTES} bytes")
                 result.output = encoded
+            elif cancellation.event.is_observed:
+                raise FencedError("the sink may have returned because the delivery is cancelled")
             result.delivered_count += 1
             if time.monotonic() - start_time >= _DELIVERY_REPORT_INTERVAL_SECONDS:
                 return

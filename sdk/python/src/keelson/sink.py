@@ -22,7 +22,7 @@ class Effect(Generic[Payload]):
         metadata: That of the step that emitted the effect.
         failure_count: The number of consecutive failed attempts before this one.
         deadline: For a request, the value of time.monotonic() at which it times out.
-        cancelled: Is set when the node will ignore the result of this attempt.
+        cancelled: Is set when this attempt is abandoned. The effect is repeated if the sink finds it set.
     """
 
     idempotency_key: str

@@ -69,18 +69,20 @@ class Delivery(_message.Message):
     def __init__(self, id: _Optional[int] = ..., sink: _Optional[str] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., effects: _Optional[_Iterable[_Union[SinkEffect, _Mapping]]] = ..., table: _Optional[str] = ..., concurrency_limit: _Optional[int] = ..., request_timeout_ms: _Optional[int] = ..., request_deadline_us: _Optional[int] = ..., failure_count: _Optional[int] = ..., subscription: _Optional[str] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., gap: _Optional[str] = ..., subscription_id: _Optional[int] = ...) -> None: ...
 
 class DeliveryResult(_message.Message):
-    __slots__ = ["delivered_count", "error", "id", "is_permanent", "output"]
+    __slots__ = ["counts_after_cancellation", "delivered_count", "error", "id", "is_permanent", "output"]
+    COUNTS_AFTER_CANCELLATION_FIELD_NUMBER: _ClassVar[int]
     DELIVERED_COUNT_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     IS_PERMANENT_FIELD_NUMBER: _ClassVar[int]
     OUTPUT_FIELD_NUMBER: _ClassVar[int]
+    counts_after_cancellation: bool
     delivered_count: int
     error: str
     id: int
     is_permanent: bool
     output: bytes
-    def __init__(self, id: _Optional[int] = ..., delivered_count: _Optional[int] = ..., error: _Optional[str] = ..., output: _Optional[bytes] = ..., is_permanent: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., delivered_count: _Optional[int] = ..., error: _Optional[str] = ..., output: _Optional[bytes] = ..., is_permanent: bool = ..., counts_after_cancellation: bool = ...) -> None: ...
 
 class Effect(_message.Message):
     __slots__ = ["business_key", "delay_ms", "method", "payload", "reply_target", "sink", "workflow_id", "workflow_type"]
