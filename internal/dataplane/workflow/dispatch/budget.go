@@ -40,6 +40,8 @@ type Budget struct {
 	taskCount, reservedCount int
 	window                   window
 	outcomes                 outcomeCounts
+	// lastFastStartTime is the latest start of a task with a fast answer.
+	lastFastStartTime time.Duration
 	// estimateBytes rises at once and falls slowly. It is 0 while no size is known.
 	estimateBytes int
 	waiters       intrusive.List[Waiter]

@@ -3,8 +3,8 @@ package dispatch
 import "time"
 
 // A node does not know how many tasks a worker can run. With too many, they queue in the worker, for a CPU or for whatever
-// their handlers share, and time out there. Handlers that hang time out too, but must not slow down the others. Only a queue
-// yields slow answers, which take over half of their timeout.
+// their handlers share, and time out there. Handlers that hang time out too, but must not slow down the others. A queue
+// yields slow answers, which take over half of their timeout, and no fast ones to the tasks behind it.
 //
 // A window therefore limits the number of a budget's tasks only once most of them time out beside slow answers. Messages that
 // have timed out have a budget of their own, which always has a window. A timeout parks a workflow only if no window can
@@ -27,7 +27,8 @@ const (
 )
 
 // outcomeCounts holds the numbers of a budget's tasks that were answered in time, and that have timed out.
-type outcomeCounts struct{ answerCount, timeoutCount int }
+// fastSurplus is the number of answers within an eighth of the timeout, minus that of the slow ones.
+type outcomeCounts struct{ answerCount, timeoutCount, fastSurplus int }
 
 // window limits the number of a budget's tasks and reservations.
 type window struct {
@@ -90,6 +91,12 @@ func (t *Task) RecordAnswer() {
 		return
 	}
 	b.outcomes.answerCount++
+	if runTime <= t.Timeout/8 {
+		b.outcomes.fastSurplus++
+		b.lastFastStartTime = max(b.lastFastStartTime, t.since)
+	} else if runTime > t.Timeout/2 {
+		b.outcomes.fastSurplus--
+	}
 	if w := &b.window; w.size != 0 && t.since >= w.shrinkTime {
 		if w.minRunTime == 0 || runTime < w.minRunTime {
 			w.minRunTime = runTime
@@ -122,12 +129,21 @@ func (t *Task) recordTimeout(now time.Duration) {
 	w := &b.window
 	size, evidenceTimeouts := max(answerCount/2, 1), slowAnswerTimeouts
 	if w.size != 0 && w.size != b.getDefaultWindow() {
-		size, evidenceTimeouts = min(size, w.size), windowTimeouts
+		size = min(size, w.size)
+		if b.isForRetries() || t.hasAbandonedPeer(now) {
+			evidenceTimeouts = windowTimeouts
+		}
 	}
-	if !b.hasSlowAnswer(now - time.Duration(evidenceTimeouts)*t.Timeout) {
+	if !b.hasSlowAnswer(now-time.Duration(evidenceTimeouts)*t.Timeout) || !b.isForRetries() && t.wasOvertaken() {
 		size = b.getDefaultWindow()
 	}
 	*w = window{size: size, shrinkTime: now, fullTime: now, timeout: t.Timeout}
+}
+
+// wasOvertaken reports whether a later task has got a fast answer. A pool that wakes its waiters at random gives some of those
+// too, but more slow ones.
+func (t *Task) wasOvertaken() bool {
+	return t.budget.lastFastStartTime > t.since && t.budget.outcomes.fastSurplus > t.startOutcomes.fastSurplus
 }
 
 // canLowerConcurrency takes the number of the budget's other tasks that run, or have timed out since the task's start.
@@ -181,6 +197,11 @@ func (t *Task) mustDelayStart(now time.Duration) bool {
 		t.member.isRemoved || now-t.since >= startDelayTimeouts*t.Timeout {
 		return false
 	}
+	return t.hasAbandonedPeer(now)
+}
+
+// hasAbandonedPeer reports whether another task of the member has timed out and still runs.
+func (t *Task) hasAbandonedPeer(now time.Duration) bool {
 	for fenced := range t.dispatcher.fencedTasks.IterateValues() {
 		if fenced.member == t.member && fenced.hasTimedOut && now-fenced.since < windowTimeouts*t.Timeout {
 			return true

@@ -178,6 +178,50 @@ func TestBacklogParksNoWorkflowAndKeepsTheWorkerBusy(t *testing.T) {
 	}
 }
 
+// measureDelayBesideHangingHandlers sends three messages a second that hang, one that takes 20 s, and from healthyStartTime on one
+// a second that takes 1 s. It returns the time for which more than two of these were pending.
+func measureDelayBesideHangingHandlers(t *testing.T, healthyStartTime time.Duration) (delay time.Duration) {
+	w := &finiteWorker{slotCount: 1000, serviceTime: time.Second}
+	w.connectShards(t, 1, 1, "slow", 0)
+	for len(w.running) == 0 {
+		w.runRound()
+	}
+	w.running[0].endTime = 20 * time.Second
+	f, sentCount := w.shards[0], 0
+	for index := 0; w.now < 6*backlogTimeout; index++ {
+		if index%4 != 0 {
+			f.submitRequest(makeSend(fmt.Sprint(hangingPrefix, index), ""))
+		} else if w.now >= healthyStartTime {
+			f.submitRequest(makeSend(fmt.Sprint("healthy", index), ""))
+			sentCount++
+		}
+		f.primary.Commit()
+		w.runRound()
+		if stepCount, _ := w.countOutcomes(); sentCount-stepCount > 2 {
+			delay += w.serviceTime / 4
+		}
+	}
+	return delay
+}
+
+func TestSlowAnswerBesideHangingHandlersDelaysNoHealthyMessage(t *testing.T) {
+	testutil.RequireValue(t, "the delay", measureDelayBesideHangingHandlers(t, 0), 0)
+}
+
+func TestWindowOfHangingHandlersEndsWithItsSlowAnswer(t *testing.T) {
+	if delay := measureDelayBesideHangingHandlers(t, 40*time.Second); delay > 2*backlogTimeout {
+		t.Errorf("healthy messages have waited for %v, expected at most two timeouts", delay)
+	}
+}
+
+func TestFirstHealthyMessagesAfterHangingOnesAreNotDelayed(t *testing.T) {
+	var violation error
+	if delay := measureDelayBesideHangingHandlers(t, 40*time.Second); delay > 0 {
+		violation = fmt.Errorf("healthy messages have waited for %v", delay)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 func TestBacklogOfHandlersThatIgnoreCancellationWastesLittle(t *testing.T) {
 	const shardCount, messageCount, stepsPerSecond = 4, 1000, 20
 	w := &finiteWorker{slotCount: stepsPerSecond, serviceTime: time.Second, ignoresCancellation: true}
