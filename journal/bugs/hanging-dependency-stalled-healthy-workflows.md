@@ -10,6 +10,6 @@ The count keeps the window for a pool that wakes its waiters at random. A slow a
 
 **Cost.** A backlog of one method gets no window for first attempts beside more fast answers of another method of its type. Its retries keep theirs. The five modelled backlogs reach the same share of the capacity as before.
 
-**Left.** Without any healthy message before the timeout, a hang with one slow answer looks like a queue. In the model, the first healthy messages then wait for 50 s.
+**Left.** Without any healthy message before the timeout, a hang with one slow answer looks like a queue. In the model, the first healthy messages then wait for 48.5 s.
 
 **Tests.** `TestSlowAnswerBesideHangingHandlersDelaysNoHealthyMessage` and `TestWindowOfHangingHandlersEndsWithItsSlowAnswer`. `TestFirstHealthyMessagesAfterHangingOnesAreNotDelayed` is expected to fail.

@@ -27,12 +27,8 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 	if choice.HasSource && (primary == nil || len(p.Task.FailedPairs) > 0) {
 		rc.selector.PrefetchLogs(p, a)
 	}
-	if primary == nil && choice.HasSource && rc.selector.HasUnpromotableVoter(p, a) {
-		rc.failAttempt(p, 0, "a replica that has restarted needs a new number to become the primary")
-		return
-	}
-	if choice.HasSource && !promotion.OwnsNumber(p, a) {
-		rc.failAttempt(p, 0, "a needed voter had promised the number before")
+	if choice.HasSource && (!promotion.OwnsNumber(p, a) || primary == nil && rc.selector.HasUnpromotableVoter(p, a)) {
+		rc.failAttempt(p, 0, "a replica that has restarted needs a new number")
 		return
 	}
 	if primary == nil && choice.IsDelayed() {

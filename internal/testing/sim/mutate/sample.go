@@ -16,10 +16,10 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/follower.go", " && f.match >= p.changeIndex &&", " &&",
 	}}},
 	{name: "unpromotable-voter-awaited", testPackage: "manager/leader", test: "TestFailoverProposesAgainForReplicasAdmittedAfterProposal", edits: []edit{{
-		"manager/reconfigure/promote.go", " && rc.selector.HasUnpromotableVoter(p, a) {", " && false {",
+		"manager/reconfigure/promote.go", "(!promotion.OwnsNumber(p, a) || primary == nil && rc.selector.HasUnpromotableVoter(p, a))", "false",
 	}}},
 	{name: "earlier-promise-counts", testPackage: "testing/sim", test: "TestManagerThatIsRestoredAlonePromotesNoSecondPrimary", edits: []edit{{
-		"manager/reconfigure/promote.go", "choice.HasSource && !promotion.OwnsNumber(p, a) {", "false {",
+		"manager/reconfigure/promote.go", "!promotion.OwnsNumber(p, a) || ", "",
 	}}},
 	{name: "delayed-message-informs-node", testPackage: "node/agent", test: "TestMessageForEarlierProcessLeavesNodeUninformed", edits: []edit{{
 		"node/agent/agent.go", "Uninformed: !a.isInformed", "Uninformed: a.managers.term == 0",
