@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 const (
@@ -192,6 +194,33 @@ func TestBriefSlowSyncsMoveNoHotPartition(t *testing.T) {
 			for _, n := range s.nodes {
 				s.phases.probePartition(n.primaries[0], new(bool), func() {})
 			}
+		}
+	})
+}
+
+// Each partition has one voter in the primary zone, whose weight decides whether the zone prefers it.
+func TestHotPartitionReturnsToPrimaryZoneOnlyWithSpareTime(t *testing.T) {
+	runBalanceScript(t, 0.25, func(s *script, model *loadModel) {
+		for index, n := range s.nodes {
+			n.zone = fmt.Sprint("zone-", index%3)
+			n.restartAfter(time.Millisecond, false)
+		}
+		s.runFor(time.Minute)
+		hot := s.nodes[1].primaries[0]
+		isHotInZone := func() bool {
+			return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.zone == "zone-0" && slices.Contains(n.primaries, hot) })
+		}
+		model.demandFactors[hot.GetIndex()] = 60
+		s.runFor(time.Minute)
+		s.operator.callAdmin("UpdateTable", &keelsonv1.UpdateTableRequest{
+			Settings: &keelsonv1.TableSettings{PrimaryZone: "zone-0"}, Fields: []string{"primary_zone"},
+		}, nil)
+		if s.runUntil(time.Minute, isHotInZone) {
+			s.reportViolation("balance: the hot partition %v has moved to a node that it saturates", hot)
+		}
+		model.utilization = 0.05
+		if !s.runUntil(3*time.Minute, isHotInZone) {
+			s.reportViolation("balance: the hot partition %v stays outside its primary zone, which has spare time", hot)
 		}
 	})
 }

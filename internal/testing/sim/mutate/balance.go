@@ -35,6 +35,9 @@ var _ = registerMutants([]mutant{
 	{name: "move-saturates-target", test: "TestPrimariesSettleNearSaturation", testPackage: "manager/leader", edits: []edit{
 		{"manager/placement/balance.go", ">= weight.SaturatedShare", ">= 9*weight.SaturatedShare"},
 	}},
+	{name: "hot-partition-saturates-primary-zone", test: "TestHotPartitionReturnsToPrimaryZoneOnlyWithSpareTime", edits: []edit{
+		{"manager/scheduler/primary_zone.go", ">= weight.SaturatedShare", ">= 9*weight.SaturatedShare"},
+	}},
 	{name: "upgrade-ignores-cells", test: "TestUpgradeFillsItsLastBatches", testPackage: "manager/leader", edits: []edit{
 		{"manager/admin/upgrade_plan.go", "counts[peer.ID]++", "counts[peer.ID] = 0"},
 	}},
