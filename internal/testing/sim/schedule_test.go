@@ -46,7 +46,7 @@ func TestRestartedPrimaryRefusesRepeatedPromotion(t *testing.T) {
 
 // An entry of an earlier number reaches a quorum, and then loses against a higher number that only one replica has.
 func TestEarlierEntryDoesNotCommitBeforeConfigChange(t *testing.T) {
-	runScript(t, 3, func(s *script) {
+	runScriptWithAndWithoutWitness(t, 3, func(s *script) {
 		s.dropMessages(matchPeerMessageTo(s.nodes...))
 		// The entry is so large that no APPEND carries another one with it.
 		put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{Value: make([]byte, 300<<10)}}}

@@ -18,7 +18,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/primary.go", "if agreed < p.changeIndex {", "if false {",
 	}}},
 	{name: "read-without-confirm", edits: []edit{{
-		"dataplane/replica/confirm.go", "uint64 { return f.confirmedRound }", "uint64 { return c.round }",
+		"dataplane/replica/confirm.go", "uint64 { return f.confirmedRound }", "uint64 { return f.primary.confirmation.round }",
 	}}},
 	{name: "finalize-superseded", test: "TestSupersededChangeIsNeverFinalized", edits: []edit{
 		{"manager/view/task.go", "type Task struct {", `type Task struct {
