@@ -118,6 +118,7 @@ func (r *replica) scheduleMaintenance() {
 
 func (r *replica) handleTick() {
 	r.restart.handleTick()
+	r.responder.handleTick()
 	if !r.host.isStopped {
 		r.data.HandleTick()
 		r.cloneWait.continueWait()
@@ -203,7 +204,7 @@ func (r *replica) leaveTerm() {
 	}
 	r.prefetch = nil
 	r.promotable, r.cloneWait.number = 0, 0
-	r.responder.pending = nil
+	r.responder.pending, r.responder.nextRefusalTime = nil, 0
 	r.secondary = secondary{replica: r}
 	if r.restart.doubt != nil {
 		r.restart.doubt.index = 0

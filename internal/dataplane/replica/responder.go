@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -11,6 +13,27 @@ type responder struct {
 	// pending waits until pendingEnd is durable.
 	pending    *wire.ReplicaResponse
 	pendingEnd id.Position
+	// nextRefusalTime is 0 unless the replica has ended its own term as the primary of its promised number.
+	nextRefusalTime time.Duration
+}
+
+// reportEndedTerm sends REFUSED until the replica leaves its promised number. Nothing else tells the manager that a live node
+// has stopped serving, and the response can be lost, or the leader that has received it.
+func (s *responder) reportEndedTerm() {
+	r := s.replica
+	s.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, r.promised)
+	s.nextRefusalTime = r.host.now + stallResponseInterval
+	r.scheduleTick(s.nextRefusalTime)
+}
+
+func (s *responder) handleTick() {
+	switch r := s.replica; {
+	case s.nextRefusalTime == 0:
+	case r.host.now < s.nextRefusalTime:
+		r.scheduleTick(s.nextRefusalTime)
+	default:
+		s.reportEndedTerm()
+	}
 }
 
 func (s *responder) sendResponse(responseType wire.ResponseType, number id.ConfigurationNumber) {

@@ -249,7 +249,7 @@ func (s *splitter) handleTick() {
 		p.replica.scheduleTick(s.deadline)
 	case p.state == primaryDraining:
 		p.stopServing()
-		p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, p.replica.promised)
+		p.replica.responder.reportEndedTerm()
 	default:
 		s.cancelPreparation()
 	}

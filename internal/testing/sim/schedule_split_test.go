@@ -301,6 +301,26 @@ func TestVoterThatLosesItsRowsEndsTheDrain(t *testing.T) {
 	})
 }
 
+func TestPartitionFailsOverAfterLostReportOfDrainTimeout(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		command := s.holdSplitCommand()
+		var refusal capturedMessage
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SPLIT), matchPeerMessageTo(s.secondaries[0]),
+			refusal.captureMatch(matchResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED), true))
+		s.primary.process.runAction(func() {
+			primary, _ := s.primary.findShard(uint64(s.getRoot().id)).FindPrimary(s.getRoot().id)
+			primary.Propose(nil, nil)
+		})
+		command.deliverControl()
+		// The next leader has no intent to split, and its inventory finds a primary.
+		s.managers[0].restartAfter(0, false)
+		s.waitUntil("the drain times out", refusal.isCaptured)
+		s.runFor(5 * time.Second)
+		s.network.filter = nil
+		s.requirePromptWrite()
+	})
+}
+
 // The other voters' WAL passes its retention limit while a later term of the parent replicates.
 func TestVoterThatLacksOnlySplitIsNotReset(t *testing.T) {
 	runScriptWith(t, 3, func(p *parameters) { p.partitionCount, p.checkpointBytes, p.retentionBytes = 2, 16<<10, 16<<10 }, func(s *script) {

@@ -25,6 +25,9 @@ var _ = registerMutants([]mutant{
 	{name: "drain-quorum-only", focus: "split", edits: []edit{{
 		splitPath, "s.isHeldByAll(p.replica.log.GetLastIndex()):", "p.replica.commit == p.replica.log.GetLastIndex():",
 	}}},
+	{name: "ended-term-is-reported-once", test: "TestPartitionFailsOverAfterLostReportOfDrainTimeout", edits: []edit{{
+		"dataplane/replica/replica.go", "\tr.responder.handleTick()\n", "",
+	}}},
 	{name: "drain-counts-copying-voter", test: "TestVoterThatLosesItsRowsEndsTheDrain", edits: []edit{{
 		splitPath, "f.consistentMatch < index || f.isInDoubt ||", "f.match < index ||",
 	}}},
