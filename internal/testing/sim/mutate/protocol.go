@@ -45,6 +45,7 @@ SupersededRecord state.PartitionRecord`},
 	{name: "rebuild-old-only", test: "TestRebuildNeedsQuorumOfNewVoters", edits: []edit{
 		{"manager/state/record.go", "(joint == nil || HasMajority(joint, matches))", "len(joint) >= 0"},
 		{"manager/view/partition.go", " && (!p.IsJoint || state.HasMajority(p.PendingVoters, matches))", ""},
+		{"manager/promotion/doubt.go", ", se.observeVoters(p, a, source, jointVoters))", ")"},
 	}},
 	{name: "rebuild-forgets-new", test: "TestRebuildCompletesInterruptedChange", edits: []edit{{
 		"manager/reconfigure/discover.go", "next.Voters, c.PendingVoters = state.GetRequiredVoters(", "next.Voters, _ = state.GetRequiredVoters(",
