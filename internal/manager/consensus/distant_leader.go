@@ -74,8 +74,10 @@ func (e *election) mayBeDistant() bool {
 		e.now >= max(e.leaderStartTime+distantLeaderDelay, e.successorUntil, e.nextDistanceTransferTime)
 }
 
+// isNearQuorum is false for a candidate whose disk would add more latency than its zone saves.
 func (e *election) isNearQuorum(candidate *peer, matchIndex uint64) bool {
 	roundTrip := candidate.roundTrip.quorumRoundTrip
 	return roundTrip != 0 && distantRoundTripFactor*roundTrip <= e.peers.quorumRoundTrip && candidate.zone != e.config.Zone &&
+		candidate.writeDuration < e.log.getWriteDuration()+e.peers.quorumRoundTrip &&
 		candidate.isHealthySuccessor() && matchIndex >= e.raft.BasicStatus().GetCommit()
 }

@@ -65,3 +65,42 @@ func TestLeadershipStaysWithoutNearerQuorum(t *testing.T) {
 		})
 	}
 }
+
+const slowSyncDelay = 300 * time.Millisecond
+
+func TestDistantLeaderSkipsMemberWithSlowDisk(t *testing.T) {
+	for name, slowCount := range map[string]int{"one near disk is slow": 1, "both near disks are slow": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterInZones(t, 3)
+			distant, followers, termCount := c.findLeader(), c.listFollowers(), len(c.leaders)
+			distant.linkDelay = distantLinkDelay
+			for _, follower := range followers[:slowCount] {
+				follower.syncDelay = slowSyncDelay
+			}
+			c.commitCommand("a")
+			c.runFor(15 * time.Second)
+			expected := append(followers, distant)[slowCount]
+			testutil.RequireValue(t, "the address of the leader", c.waitForLeader(time.Second).address, expected.address)
+			c.proposeFor(2*time.Minute, 100*time.Millisecond)
+			testutil.RequireValue(t, "the number of terms", len(c.leaders), termCount+2-slowCount)
+		})
+	}
+}
+
+// The group is idle when the disk becomes slow, so the distant leader cannot know of it.
+func TestSuccessorOfDistantLeaderToleratesNoSlowDisk(t *testing.T) {
+	c := startClusterInZones(t, 3)
+	c.findLeader().linkDelay = distantLinkDelay
+	slow := c.listFollowers()[0]
+	slow.syncDelay = slowSyncDelay
+	c.runUntil(15*time.Second, "the transfer", func() bool { return c.findLeader() == slow })
+	c.proposeFor(4*time.Second, slowSyncDelay+10*time.Millisecond)
+	if c.waitForLeader(time.Second) == slow {
+		t.Fatalf("the member with syncs of %v still leads after 4 s", slowSyncDelay)
+	}
+	for range 120 {
+		if c.proposeFor(time.Second, 100*time.Millisecond); c.findLeader() == slow {
+			t.Fatalf("the member with syncs of %v leads again", slowSyncDelay)
+		}
+	}
+}

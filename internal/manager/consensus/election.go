@@ -30,8 +30,8 @@ const (
 	// quorumTimeout without answers from a quorum ends a leadership.
 	quorumTimeout    = time.Second
 	diskStallTimeout = 500 * time.Millisecond
-	// successorStallTimeout applies for successorDuration after a transfer, so that the leadership does not circulate
-	// among disks that are all slow. Each new leader restarts the reconfigurations in progress.
+	// successorStallTimeout applies for successorDuration after a transfer from a member with a slow disk, so that the
+	// leadership does not circulate among disks that are all slow. Each new leader restarts the reconfigurations in progress.
 	successorStallTimeout = 5 * time.Second
 	successorDuration     = 30 * time.Second
 	// isolatedLeaderTimeout is how long a leader that hears no node stays while another voter hears some.
@@ -262,19 +262,22 @@ func (e *election) transferLeadership(reason string, isEligible func(candidate *
 	}
 }
 
-// chooseSuccessor returns the eligible reachable voter with the longest log, or raft.None.
+// chooseSuccessor returns the eligible reachable voter with the longest log, or raft.None. The logs of an idle group are
+// equal, so a much faster disk breaks a tie.
 func (e *election) chooseSuccessor(isEligible func(candidate *peer, matchIndex uint64) bool) uint64 {
 	if e.raft.BasicStatus().RaftState != raft.StateLeader {
 		return raft.None
 	}
 	var successor, successorIndex uint64
+	var successorWriteDuration time.Duration
 	for _, slot := range e.membership.Slots {
 		if !slot.Voter || slot.MemberId == e.id || !e.peers.isReachable(slot) {
 			continue
 		}
-		if index := e.getMatchIndex(slot.MemberId); index > successorIndex && isEligible(e.peers.ensurePeer(slot.Address), index) {
-			successor = slot.MemberId
-			successorIndex = index
+		candidate, index := e.peers.ensurePeer(slot.Address), e.getMatchIndex(slot.MemberId)
+		isBetter := index > successorIndex || index == successorIndex && isSlowWrite(successorWriteDuration, candidate.writeDuration)
+		if isBetter && isEligible(candidate, index) {
+			successor, successorIndex, successorWriteDuration = slot.MemberId, index, candidate.writeDuration
 		}
 	}
 	return successor

@@ -28,6 +28,8 @@ type raftLog struct {
 	history    highwater.History
 	historyEnd id.Position
 	writes     []pendingWrite
+	// lastWriteDuration is that of the oldest write that the latest sync has completed.
+	lastWriteDuration time.Duration
 	// marks are stored with each record.
 	marks               highwater.Set
 	hasReportedRollback bool
@@ -231,6 +233,9 @@ func (l *raftLog) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry)
 }
 
 func (m *Member) completeWrites() {
+	if len(m.log.writes) > 0 && m.log.writes[0].end <= m.log.durable {
+		m.log.lastWriteDuration = m.now - m.log.writes[0].startTime
+	}
 	for len(m.log.writes) > 0 && m.log.writes[0].end <= m.log.durable {
 		write := m.log.writes[0]
 		m.log.writes[0] = pendingWrite{}

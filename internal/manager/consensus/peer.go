@@ -31,8 +31,9 @@ type peer struct {
 	nodesReachable bool
 	contactUntil   time.Duration
 	warnings       []string
-	// isLogStalled and silentAddresses are as in its latest message.
+	// isLogStalled, writeDuration and silentAddresses are as in its latest message.
 	isLogStalled    bool
+	writeDuration   time.Duration
 	silentAddresses []string
 	// silentTickCount and learnerTickCount count the ticks with a leader since its latest message, and since it last voted.
 	silentTickCount, learnerTickCount int
@@ -128,6 +129,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.contactUntil = now + reachableTimeout
 	from.warnings, from.zone, from.certificate = message.Warnings, message.Zone, message.Certificate
 	from.isLogStalled, from.silentAddresses, from.silentTickCount = message.LogStalled, message.SilentAddresses, 0
+	from.writeDuration = time.Duration(message.WriteDuration)
 	from.roundTrip.recordMessage(now, message)
 	from.maxClusterVersion = id.ClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
@@ -188,7 +190,7 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	case m.log.contradictsLeader(message):
 		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable holder had seen", from.address)
 	default:
-		if message.GetType() == raftpb.MsgTimeoutNow {
+		if message.GetType() == raftpb.MsgTimeoutNow && from.writeDuration >= minSlowWriteDuration {
 			m.election.successorUntil = m.now + successorDuration
 		}
 		// Raft refuses only responses from members that it no longer lists.

@@ -27,7 +27,7 @@ func (s *sender) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
 		Address: s.config.Address, MemberId: s.id, Group: s.group, HighWaterMarks: s.log.listHighWaterMarks(),
 		NodesReachable: s.election.nodesReachable, Warnings: s.warnings, Certificate: s.certificate, Zone: s.config.Zone,
-		LogStalled: s.log.isStalled(), SilentAddresses: s.peers.silentAddresses,
+		LogStalled: s.log.isStalled(), WriteDuration: int64(s.log.getWriteDuration()), SilentAddresses: s.peers.silentAddresses,
 		ClusterVersion: uint32(s.GetClusterVersion()), MaxClusterVersion: uint32(id.NewestClusterVersion),
 	}
 	if status := s.raft.BasicStatus(); status.RaftState == raft.StateLeader {

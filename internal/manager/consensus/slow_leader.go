@@ -21,6 +21,18 @@ type slowWriteSeries struct {
 	successor uint64
 }
 
+// getWriteDuration returns the value of ConsensusMessage.WriteDuration.
+func (l *raftLog) getWriteDuration() time.Duration {
+	if len(l.writes) == 0 {
+		return l.lastWriteDuration
+	}
+	return max(l.lastWriteDuration, l.now-l.writes[0].startTime)
+}
+
+func isSlowWrite(duration, referenceDuration time.Duration) bool {
+	return duration >= max(minSlowWriteDuration, slowWriteFactor*referenceDuration)
+}
+
 // recordCommit follows each rise of the leader's commit index. Only at that time do the match indexes tell which followers are fast.
 func (e *election) recordCommit(commitIndex uint64) {
 	for index := range e.log.writes {
@@ -37,7 +49,7 @@ func (e *election) recordCommit(commitIndex uint64) {
 
 // addWrite takes a write with entries that has become durable at now.
 func (s *slowWriteSeries) addWrite(now time.Duration, write pendingWrite) {
-	if write.commitTime == 0 || now-write.startTime < max(minSlowWriteDuration, slowWriteFactor*(write.commitTime-write.startTime)) {
+	if write.commitTime == 0 || !isSlowWrite(now-write.startTime, write.commitTime-write.startTime) {
 		*s = slowWriteSeries{}
 		return
 	}

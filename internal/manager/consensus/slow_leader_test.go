@@ -75,3 +75,14 @@ func TestSlowLearnerVotesDespiteHighCommitRate(t *testing.T) {
 	testutil.RequireValue(t, "the member ID of the slot", slot.MemberId, learner.member.id)
 	testutil.RequireValue(t, "whether the member votes", slot.Voter, true)
 }
+
+func TestStoppingLeaderSkipsMemberWithSlowDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, followers := c.findLeader(), c.listFollowers()
+	followers[0].syncDelay = slowSyncDelay
+	c.commitCommand("a")
+	c.runFor(time.Second)
+	leader.member.Resign(c.now)
+	c.runFor(time.Second)
+	testutil.RequireValue(t, "the address of the leader", c.waitForLeader(time.Second).address, followers[1].address)
+}

@@ -220,8 +220,36 @@ func TestForeignManagerStopsOnlyAStartingNode(t *testing.T) {
 	}
 }
 
-func TestSilentLeaderStartsSearchAtLearnedAndConfiguredAddresses(t *testing.T) {
+// startHostInCluster is startActiveHost with a routing table of nodeCount nodes.
+func startHostInCluster(nodeCount int) *testHost {
 	h := startActiveHost()
+	update := &wire.RoutingUpdate{Generation: generation, Version: 2, Nodes: []*wire.NodeRoute{{Id: selfID, Alive: true}}}
+	for index := range uint64(nodeCount - 1) {
+		update.Nodes = append(update.Nodes, &wire.NodeRoute{Id: peerID + index, Alive: true})
+	}
+	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: relayID, RoutingUpdate: update})
+	return h
+}
+
+func TestFollowerGetsHeartbeatsInEveryIntervalAtAnyClusterSize(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]int{3: 3, 40: 4, 600: 20} {
+		h := startHostInCluster(nodeCount)
+		for range maxBroadcastPeriod {
+			clear(h.sent)
+			for node := range id.Node(nodeCount) {
+				h.node = node
+				h.deliverHeartbeat(&wire.Heartbeat{})
+			}
+			if count := h.countSent("m3", isHeartbeat); count != expectedCount {
+				t.Fatalf("the follower got heartbeat %d from %d of %d nodes, expected %d", h.heartbeat.count, count, nodeCount, expectedCount)
+			}
+			h.heartbeat.count++
+		}
+	}
+}
+
+func TestSilentLeaderStartsSearchAtLearnedAndConfiguredAddresses(t *testing.T) {
+	h := startHostInCluster(minBroadcastCount * maxBroadcastPeriod)
 	h.runFor(leaderTimeout - time.Millisecond)
 	if h.countSent("m1", isHeartbeat) != 1 || len(h.sent["m2"])+len(h.sent["m3"]) != 0 {
 		t.Fatalf("messages while the leader is known: %v", h.sent)

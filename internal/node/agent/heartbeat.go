@@ -18,9 +18,12 @@ const (
 	searchIntervalPerNode = time.Millisecond
 	// leaderTimeout without a message from the leader starts the search.
 	leaderTimeout = liveness.HeartbeatInterval + 600*time.Millisecond
-	// Every broadcastPeriod-th heartbeat goes to all members, so that a new leader needs no handshakes.
-	broadcastPeriod = 30
-	maxManagerCount = 32
+	// At least every maxBroadcastPeriod-th heartbeat goes to all members, so that a new leader needs no handshakes.
+	maxBroadcastPeriod = 30
+	// minBroadcastCount is the mean number of nodes that broadcast in one heartbeat interval. A follower can succeed a slow or
+	// distant leader only within liveness.IsolationTimeout of a node's message.
+	minBroadcastCount = 4
+	maxManagerCount   = 32
 )
 
 type managerList struct {
@@ -150,6 +153,12 @@ func (a *Agent) maybeSendHeartbeat() {
 		hasSyncDurationChanged(last.SyncDuration, health.SyncDuration) {
 		a.sendHeartbeat()
 	}
+}
+
+// isBroadcastDue offsets the count by the node's ID, so that nodes that have started together broadcast at different times.
+func (a *Agent) isBroadcastDue() bool {
+	period := min(max(1, a.routing.table.CountNodes()/minBroadcastCount), maxBroadcastPeriod)
+	return (uint64(a.heartbeat.count)+uint64(a.node))%uint64(period) == 0
 }
 
 // hasSyncDurationChanged reports whether the manager's comparison of disks may depend on the change.

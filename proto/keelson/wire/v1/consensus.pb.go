@@ -511,6 +511,8 @@ type ConsensusMessage struct {
 	EchoTime int64 `protobuf:"varint,193,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
 	// The sender's round trip to its nearest quorum of voters.
 	QuorumRoundTrip int64 `protobuf:"varint,194,opt,name=quorum_round_trip,json=quorumRoundTrip,proto3" json:"quorum_round_trip,omitempty"`
+	// In nanoseconds: the duration of the sender's latest log write, or the age of a pending one if that is greater.
+	WriteDuration int64 `protobuf:"varint,195,opt,name=write_duration,json=writeDuration,proto3" json:"write_duration,omitempty"`
 	// A raftpb.Message.
 	Raft          *Fragment      `protobuf:"bytes,8,opt,name=raft,proto3" json:"raft,omitempty"`
 	StatusRequest *StatusRequest `protobuf:"bytes,9,opt,name=status_request,json=statusRequest,proto3" json:"status_request,omitempty"`
@@ -649,6 +651,13 @@ func (x *ConsensusMessage) GetEchoTime() int64 {
 func (x *ConsensusMessage) GetQuorumRoundTrip() int64 {
 	if x != nil {
 		return x.QuorumRoundTrip
+	}
+	return 0
+}
+
+func (x *ConsensusMessage) GetWriteDuration() int64 {
+	if x != nil {
+		return x.WriteDuration
 	}
 	return 0
 }
@@ -957,7 +966,7 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb4\a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xdc\a\n" +
 	"\x10ConsensusMessage\x12\x1a\n" +
 	"\bwarnings\x18< \x03(\tR\bwarnings\x12D\n" +
 	"\vcertificate\x18= \x01(\v2\".keelson.wire.v1.ServerCertificateR\vcertificate\x12\x18\n" +
@@ -974,7 +983,8 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x10silent_addresses\x18\xbf\x01 \x03(\tR\x0fsilentAddresses\x12\x1c\n" +
 	"\tsend_time\x18\xc0\x01 \x01(\x03R\bsendTime\x12\x1c\n" +
 	"\techo_time\x18\xc1\x01 \x01(\x03R\bechoTime\x12+\n" +
-	"\x11quorum_round_trip\x18\xc2\x01 \x01(\x03R\x0fquorumRoundTrip\x12-\n" +
+	"\x11quorum_round_trip\x18\xc2\x01 \x01(\x03R\x0fquorumRoundTrip\x12&\n" +
+	"\x0ewrite_duration\x18\xc3\x01 \x01(\x03R\rwriteDuration\x12-\n" +
 	"\x04raft\x18\b \x01(\v2\x19.keelson.wire.v1.FragmentR\x04raft\x12E\n" +
 	"\x0estatus_request\x18\t \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\rstatusRequest\x125\n" +
 	"\x06status\x18\n" +

@@ -466,6 +466,13 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteDuration))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.QuorumRoundTrip != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumRoundTrip))
 		i--
@@ -1087,6 +1094,9 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 	}
 	if m.QuorumRoundTrip != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuorumRoundTrip))
+	}
+	if m.WriteDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2698,6 +2708,25 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuorumRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteDuration", wireType)
+			}
+			m.WriteDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4698,6 +4727,25 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuorumRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteDuration", wireType)
+			}
+			m.WriteDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
