@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // A rebuilt manager has no high-water marks, and no record of a copy that has acknowledged entries in the place of a voter. So
@@ -26,30 +27,61 @@ func (se *Selector) findLongerLog(p *view.Partition, m state.Member, source *vie
 			response.Configuration.GetRecoveryCount() != source.Response.Configuration.GetRecoveryCount() {
 			return nil
 		}
-		log = state.ReportedLog{
-			Member: m, Number: cmp.Or(response.ServedNumber, response.LastNumber), Index: cmp.Or(response.ServedIndex, response.LastIndex),
-		}
+		log = makeReportedLog(m, response)
 	} else if index := slices.IndexFunc(p.AwaitedLogs, func(log state.ReportedLog) bool { return log.Member == m }); index >= 0 {
 		log = p.AwaitedLogs[index]
 	}
-	if !se.nodes.GetNode(m.Node).HoldsStore(m.Store) ||
-		cmp.Or(cmp.Compare(log.Number, source.Response.LastNumber), cmp.Compare(log.Index, source.Response.LastIndex)) <= 0 {
+	if !se.nodes.GetNode(m.Node).HoldsStore(m.Store) || !isLongerLog(log, source.Response) {
 		return nil
 	}
 	return &log
 }
 
-// recordAwaitedLogs commits those of logs whose node is unreachable. The next Leader gets no inventory from it.
-func (se *Selector) recordAwaitedLogs(p *view.Partition, logs []state.ReportedLog) {
-	awaited := slices.Clip(p.AwaitedLogs)
-	for _, log := range logs {
-		if !se.nodes.IsReachable(log.Member) && !slices.ContainsFunc(awaited, func(other state.ReportedLog) bool { return other.Member == log.Member }) {
-			awaited = append(awaited, log)
+func makeReportedLog(m state.Member, response *wire.ReplicaResponse) state.ReportedLog {
+	return state.ReportedLog{
+		Member: m, Number: cmp.Or(response.ServedNumber, response.LastNumber), Index: cmp.Or(response.ServedIndex, response.LastIndex),
+	}
+}
+
+func isLongerLog(log state.ReportedLog, other *wire.ReplicaResponse) bool {
+	return cmp.Or(cmp.Compare(log.Number, other.GetLastNumber()), cmp.Compare(log.Index, other.GetLastIndex())) > 0
+}
+
+// RecordReportedLogs commits each log of history in the inventories of p that one of its voters may lack. It precedes the end
+// of a rebuild's wait, after which a new Leader no longer needs an inventory from every store.
+func RecordReportedLogs(term *view.Term, tables *view.TableSet, p *view.Partition, history *wire.ForcedRecovery) {
+	var logs []state.ReportedLog
+	answers := p.Task.InventoryResponses
+	for _, answer := range answers {
+		log := makeReportedLog(answer.Member, answer.Response)
+		mayLackLog := func(m state.Member) bool { return isLongerLog(log, view.FindAnswer(answers, m).GetResponse()) }
+		hasOtherFork := func(other view.Answer) bool {
+			return view.IsInHistory(other.Response, history) && lacksCommittedFork(answer.Response, other.Response)
+		}
+		current, joint := state.GetRequiredVoters(answer.Response.Configuration)
+		if view.IsInHistory(answer.Response, history) && slices.ContainsFunc(slices.Concat(current, joint), mayLackLog) &&
+			!slices.ContainsFunc(answers, hasOtherFork) {
+			logs = append(logs, log)
 		}
 	}
-	if len(awaited) > len(p.AwaitedLogs) && se.term.State.GetClusterVersion() >= id.ClusterVersion6 {
+	writeAwaitedLogs(term, tables, p, logs)
+}
+
+// recordAwaitedLogs commits those of logs whose node is unreachable. The next Leader gets no inventory from it.
+func (se *Selector) recordAwaitedLogs(p *view.Partition, logs []state.ReportedLog) {
+	isReachable := func(log state.ReportedLog) bool { return se.nodes.IsReachable(log.Member) }
+	writeAwaitedLogs(se.term, se.tables, p, slices.DeleteFunc(slices.Clone(logs), isReachable))
+}
+
+// writeAwaitedLogs replaces the earlier reports of the members of logs.
+func writeAwaitedLogs(term *view.Term, tables *view.TableSet, p *view.Partition, logs []state.ReportedLog) {
+	isNew := func(log state.ReportedLog) bool { return !slices.Contains(p.AwaitedLogs, log) }
+	if slices.ContainsFunc(logs, isNew) && term.State.GetClusterVersion() >= id.ClusterVersion6 {
+		kept := slices.DeleteFunc(slices.Clone(p.AwaitedLogs), func(old state.ReportedLog) bool {
+			return slices.ContainsFunc(logs, func(log state.ReportedLog) bool { return log.Member == old.Member })
+		})
 		next := p.PartitionRecord
-		next.EditChange().AwaitedLogs = awaited
-		se.tables.WriteRecord(p, next)
+		next.EditChange().AwaitedLogs = append(kept, logs...)
+		tables.WriteRecord(p, next)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -281,8 +282,12 @@ func (rb *Rebuilder) EndRebuildWait() {
 	rb.resolver.resolveTables()
 	rb.resumeTableCreations()
 	for _, p := range rb.work.Active {
-		if latest := rb.lists.FindLatestHistory(p); latest.RecoveryCount != 0 {
+		latest := rb.lists.FindLatestHistory(p)
+		if latest.RecoveryCount != 0 {
 			rb.lists.Recoveries[p.ID] = latest
+		}
+		if p.Task != nil && !p.IsRemoved() {
+			promotion.RecordReportedLogs(rb.term, rb.tables, p, latest)
 		}
 		rb.work.MarkDirty(p)
 	}

@@ -8,7 +8,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// NoChange is shared by all records with neither a pending configuration nor a learner.
+// NoChange is shared by all records with no pending configuration, learner or awaited log.
 var NoChange = &Change{}
 
 // Member is one replica of a partition. The zero value means none.
@@ -130,7 +130,7 @@ func (r *PartitionRecord) ListMembers() []Member {
 
 // CompactMembers releases a change that holds nothing.
 func (r *PartitionRecord) CompactMembers() {
-	if r.PendingNumber == 0 && r.PendingVoters == nil && !r.HasLearner() {
+	if r.PendingNumber == 0 && r.PendingVoters == nil && !r.HasLearner() && len(r.AwaitedLogs) == 0 {
 		r.Change = NoChange
 	}
 }

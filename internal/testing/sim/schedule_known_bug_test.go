@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // runScriptOfKnownBug returns the violation of steps, which must contain expectedText unless it is nil.
@@ -28,20 +27,6 @@ func TestStepBackBeforeOutageSettlesRestoresNoItem(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.acceptTime()
 		s.requireExpired("a", true)
-	})
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestLeaderChangeBeforeSealKeepsReportOfLongerLog(t *testing.T) {
-	violation := runScriptOfKnownBug(t, 4, "committed entry lost", func(s *script) {
-		holder := s.startRebuildWithReport()
-		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
-		s.waitUntil("the rebuild's wait has ended", func() bool { return !s.findLeader().member.GetState().IsRebuildWaiting() })
-		s.managers[0].restartAfter(0, false)
-		s.network.filter = nil
-		s.runFor(40 * time.Second)
-		s.startNodes(holder)
-		s.commitWrite()
 	})
 	knownbug.ExpectFailure(t, violation)
 }

@@ -276,6 +276,19 @@ func TestRebuildWaitsForLongerLogThatVoterHasReported(t *testing.T) {
 	})
 }
 
+func TestLeaderChangeBeforeSealKeepsReportOfLongerLog(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		holder := s.startRebuildWithReport()
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+		s.waitUntil("the rebuild's wait has ended", func() bool { return !s.findLeader().member.GetState().IsRebuildWaiting() })
+		s.managers[0].restartAfter(0, false)
+		s.network.filter = nil
+		s.requireNoNewPrimary(func() { s.runFor(40 * time.Second) })
+		s.startNodes(holder)
+		s.requirePromptWrite()
+	})
+}
+
 // No voter is in doubt, but the rebuilt manager cannot know whether a copy has run in the place of one.
 func TestFirstPromotionAfterRebuildRecordsForkForSilentVoter(t *testing.T) {
 	runScript(t, 3, func(s *script) {

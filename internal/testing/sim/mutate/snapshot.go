@@ -42,7 +42,10 @@ var _ = registerMutants([]mutant{
 		"manager/promotion/reported_log.go", "\treturn &log\n", "\treturn nil\n",
 	}}},
 	{name: "leader-forgets-reported-log", test: "TestRebuildWaitsForLongerLogThatVoterHasReported", edits: []edit{{
-		"manager/promotion/reported_log.go", "if len(awaited) > len(p.AwaitedLogs) && ", "if false && ",
+		"manager/promotion/reported_log.go", "if slices.ContainsFunc(logs, isNew) && ", "if false && slices.ContainsFunc(logs, isNew) && ",
+	}}},
+	{name: "rebuild-wait-records-no-log", test: "TestLeaderChangeBeforeSealKeepsReportOfLongerLog", edits: []edit{{
+		"manager/recovery/rebuild_wait.go", "if p.Task != nil && !p.IsRemoved() {", "if false {",
 	}}},
 	{name: "rebuild-records-no-fork", test: "TestFirstPromotionAfterRebuildRecordsForkForSilentVoter", edits: []edit{{
 		"manager/promotion/doubt.go", "IsUnconfirmed = se.IsFirstOfGeneration(p)", "IsUnconfirmed = false",
