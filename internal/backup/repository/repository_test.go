@@ -18,6 +18,7 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -190,4 +191,18 @@ func TestBlockedFileCallsEndWithTheirContextAndAreBounded(t *testing.T) {
 		}
 		return r.writeBytes(t.Context(), "object", []byte("content"), false) == nil
 	})
+}
+
+func TestURLAllowsMoreThan159Restores(t *testing.T) {
+	r, generation := openDirectory(t, nil), id.Generation(0).MakeNext(1)
+	manifest := &wire.BackupManifest{
+		BackupId:   BackupID{1, 1}.String(),
+		Partitions: []*wire.PartitionBackup{{LastEntry: &wire.EntryIdentity{Number: uint64(id.MakeNumber(generation, 1))}}},
+	}
+	for range 159 {
+		_, err := r.ClaimAfterRestore(t.Context(), manifest, generation, 0)
+		testutil.RequireNoError(t, err)
+	}
+	_, err := r.ClaimAfterRestore(t.Context(), manifest, generation, 0)
+	knownbug.ExpectFailure(t, err)
 }

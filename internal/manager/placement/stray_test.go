@@ -1,10 +1,12 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 )
 
 // removeNode repairs the replicas of a random node, and returns it.
@@ -19,6 +21,17 @@ func (l *layout) removeNode() *Node {
 		}
 	}
 	return lost
+}
+
+func (l *layout) replaceNodes(t *testing.T, batchSize int) {
+	var added []*Node
+	for range batchSize {
+		lost := l.removeNode()
+		l.balanceTable(t)
+		added = append(added, &Node{ID: id.Node(l.random.Uint64()), Zone: lost.Zone, Rack: lost.Rack, Eligible: true})
+	}
+	l.nodes = append(l.nodes, added...)
+	l.balanceTable(t)
 }
 
 func (l *layout) getMedianPeerCount() int {
@@ -45,14 +58,7 @@ func TestReplacementsKeepCellsSmall(t *testing.T) {
 		l.placeTable(size.partitionCount, 3)
 		highestMedian := 0
 		for range size.batchCount {
-			var added []*Node
-			for range size.batchSize {
-				lost := l.removeNode()
-				l.balanceTable(t)
-				added = append(added, &Node{ID: id.Node(l.random.Uint64()), Zone: lost.Zone, Rack: lost.Rack, Eligible: true})
-			}
-			l.nodes = append(l.nodes, added...)
-			l.balanceTable(t)
+			l.replaceNodes(t, size.batchSize)
 			highestMedian = max(highestMedian, l.getMedianPeerCount())
 		}
 		l.requireEven(t)
@@ -62,4 +68,18 @@ func TestReplacementsKeepCellsSmall(t *testing.T) {
 			t.Errorf("%+v: expected a median of at most 14 peers, and at most 1.2 times the minimum of moves", size)
 		}
 	}
+}
+
+func TestManyBatchesOfReplacementsKeepCellsSmall(t *testing.T) {
+	l := newLayout(1)
+	l.addNodes(96, func(index int) int { return index % 8 })
+	l.placeTable(6400, 3)
+	var violation error
+	for batchCount := 1; batchCount <= 40 && violation == nil; batchCount++ {
+		l.replaceNodes(t, 3)
+		if median := l.getMedianPeerCount(); median > 14 {
+			violation = fmt.Errorf("the median is %d peers after %d batches, expected at most 14", median, batchCount)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,15 +1,20 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
 )
 
 func TestBackupInheritsNoObjectWithChangedBytes(t *testing.T) {
@@ -87,4 +92,122 @@ func TestCopyThatReplacesTableExpiresNoBackupOfOriginal(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.ExpectFailure(t, err)
+}
+
+func TestBackupAfterSplitUploadsOnlyChanges(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	make(itemSet, 100).changeItems(t, c.newTableClient("orders"), 1, 4<<10)
+	full := c.createBackup(url, "--table", "orders")
+	c.requestSplit("orders", 0)
+	var violation error
+	if job := c.createBackup(url, "--table", "orders"); job.TransferredBytes > full.TransferredBytes/2 {
+		violation = fmt.Errorf("the backup of unchanged items has %d bytes, and the first one %d", job.TransferredBytes, full.TransferredBytes)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// requireSuccessOrText returns the error of a command, which must be nil or contain text.
+func (c *cluster) requireSuccessOrText(text string, arguments ...string) error {
+	c.t.Helper()
+	_, err := c.runCommand(arguments...)
+	if err != nil && !strings.Contains(err.Error(), text) {
+		c.t.Fatalf("%q returned %v, expected success or an error with %q", arguments, err, text)
+	}
+	return err
+}
+
+func TestBackupsContinueAfterRollbackOfAllDisks(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	c.undoOnAllDisks(func() { c.createBackup(url) })
+	knownbug.ExpectFailure(t, c.requireSuccessOrText("backup create --full", "backup", "create", url))
+}
+
+// The repository has no claims, like one of release 0.4.0.
+func TestUnreadableSummaryWithoutClaimStopsNoOtherTable(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	server.failReads("repository/backups/"+c.createBackup(url, "--table", "orders").BackupID, accessDenied)
+	for _, key := range server.listKeys("repository/claims/") {
+		server.deleteObject(key)
+	}
+	knownbug.ExpectFailure(t, c.requireSuccessOrText("is unreadable", "backup", "create", url))
+}
+
+// A restore pins the backup and reads its summary just before retention deletes that. The nodes crash before it is written back.
+func TestCrashDuringDeletionOfSummaryKeepsPinnedBackup(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	pinnedID := c.createBackup(url).BackupID
+	time.Sleep(time.Second)
+	summaryKey := "repository/backups/" + pinnedID
+	server.setHook(func(method, key string) s3Error {
+		if key == summaryKey && method == http.MethodDelete {
+			server.putObject("repository/pins/"+pinnedID+".1", []byte(pinnedID), false)
+		} else if key == summaryKey && method == http.MethodPut {
+			return accessDenied
+		}
+		return s3Error{}
+	})
+	c.createBackup(url, "--full", "--keep", "1s", "--wait=false")
+	testutil.WaitUntil(t, timeout, "the summary is deleted", func() bool { return len(server.listKeys(summaryKey)) == 0 })
+	c.Kill(c.ListNodes()...)
+	// A request of a killed node may still be in the server's queue, so the store accepts the summary only after the restart.
+	c.StartProcesses(c.ListNodes()...)
+	c.WaitUntilHealthy()
+	server.clearHook()
+	c.createBackup(url, "--keep", "1s")
+	knownbug.ExpectFailure(t, c.requireSuccessOrText("has no backup", "backup", "verify", url, "--backup", pinnedID))
+}
+
+// startClusterAtVersion4 runs the present release, without finalize-upgrade.
+func startClusterAtVersion4(t *testing.T) *cluster {
+	c := startReleasedCluster(t)
+	c.installBinary(harness.GetBinary(), func(*harness.Process) {})
+	return c
+}
+
+func TestSummaryThatFollowsDeletionAtVersion4IsNotListed(t *testing.T) {
+	t.Parallel()
+	server, original, c := startS3Mock(t), startClusterAtVersion4(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	make(itemSet, 50).changeItems(t, original.client, 1, 64)
+	firstID := original.createBackup(url).BackupID
+	blocking, stopBlocking := context.WithCancel(t.Context())
+	defer stopBlocking()
+	var isBlocked atomic.Bool
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.Contains(key, "/backups/") {
+			isBlocked.Store(true)
+			<-blocking.Done()
+		}
+		return s3Error{}
+	})
+	original.createBackup(url, "--wait=false")
+	testutil.WaitUntil(t, timeout, "the job writes its summary", isBlocked.Load)
+	c.requireSuccess("backup", "delete", url, "--yes", "--newest-backup", firstID)
+	stopBlocking()
+	original.waitForJob("default", "ends", func(job *keelsonv1.BackupJob) bool {
+		return job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_SUCCEEDED || job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED
+	})
+	var violation error
+	if len(server.listKeys("repository/backups/")) > 0 {
+		_, violation = c.runCommand("backup", "verify", url)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestTakeoverAtVersion4ExpiresNoBackupOfOriginal(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startClusterAtVersion4(t)
+	var originalID string
+	c.undoOnAllDisks(func() { originalID = c.createBackup(url).BackupID })
+	c.createBackup(url, "--full")
+	c.runShortRetention(url)
+	knownbug.ExpectFailure(t, c.requireSuccessOrText("has no backup", "backup", "verify", url, "--backup", originalID))
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/verify"
@@ -68,6 +69,23 @@ func TestTableGrowsUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The command stands for the growth that makes a table with the default thresholds split.
+func TestClientOfRelease040UsesTableThatHasSplit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1}})
+	runCommand(t, cluster, "partition", "split", "0")
+	var violation error
+	cluster.WaitUntil(harness.RecoveryTimeout, "the put succeeds or is refused", func() error {
+		output, err := exec.CommandContext(t.Context(), harness.GetReleasedBinary(t), "--endpoints", strings.Join(cluster.ListEndpoints(), ","),
+			"put", "key", "sort-key", "value").CombinedOutput()
+		if strings.Contains(string(output), "upgrade the client") {
+			violation, err = fmt.Errorf("the put printed %q", output), nil
+		}
+		return err
+	})
+	knownbug.ExpectFailure(t, violation)
 }
 
 const backlogMiB = 40
