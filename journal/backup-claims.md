@@ -29,6 +29,9 @@ stop other tables until their first claim. The alternative was the open bug.
 - A job makes one more commit, one conditional write, and three listings of `claims/`.
 - Old claims are deleted, so a stalled writer can create one with an old number. It is never the newest, and every job confirms its claim before its summary.
 
+At cluster version 4 no claim fences a job, so one whose summary follows a `backup delete` is listed without its objects (`TestSummaryThatFollowsDeletionAtVersion4IsNotListed`).
+Two fixes were rejected by reading. A job that withdraws its summary if its parent is gone would do so after its own retention, when a new runner repeats the step. And a deletion of later manifests could delete a complete full backup.
+
 ## Wrong guesses
 
 - The code was expected to shrink, and grew: `internal/backup` had 5,462 lines without tests, against 5,012. The claims take about 450 lines, where the inference took 310, because a chain

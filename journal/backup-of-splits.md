@@ -27,7 +27,7 @@ rejected because a refused preparation backs off, and because complete partition
 ## What it costs
 
 A split uploads the whole partition again, and the backup that includes it is late by that upload. With large partitions this exceeds the 5 minutes
-that the default schedule otherwise keeps. Inherited objects would remove that.
+that the default schedule otherwise keeps. Inherited objects would remove that. `TestBackupAfterSplitUploadsOnlyChanges` is expected to fail.
 
 ## Simplifications
 

@@ -40,3 +40,4 @@ Two new nodes of one rack chose the same cell: the first had two replicas, and s
 
 With three at a time, the median stayed at or below 9 for 78 replacements, and then rose to 24 and stayed above 20. The cause was not found. Nothing restores
 a cell once its strays have been missed, and the same holds for cells that growth has mixed. Nodes with fewer than 12 replicas cannot tell a stray.
+`TestManyBatchesOfReplacementsKeepCellsSmall` is expected to fail: its median passes 14 after 66 replacements.

@@ -31,7 +31,8 @@ one copy may continue at a URL. A cluster that is started from snapshots has the
 whether its original is gone or merely between two backups. Whatever lets the first case continue lets a test clone supersede
 the backups of production. The promise check restores all servers from snapshots, so its operator still adds `--full`.
 
-A coordinator that crashes between deleting a summary and writing it back still costs that restore its backup.
+A coordinator that crashes between deleting a summary and writing it back still costs that restore its backup (`TestCrashDuringDeletionOfSummaryKeepsPinnedBackup`).
+A marker that retention writes before it lists the pins would need no write-back. It was rejected, because a store that executes that write late would leave a kept backup unrestorable.
 
 ## Tests
 

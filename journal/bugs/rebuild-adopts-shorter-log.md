@@ -8,6 +8,17 @@ An independent test of restores found it in two forms. A copy of a node had ackn
 
 **Cost.** A voter that dies between its inventory and its Seal, with a write in flight, blocks its partitions until it returns or `node remove --force`. The simulator met that in 2 of 500 seeds with the focus on rebuilds, rollbacks and splits, and its check with a bare majority now waives it. A wait only for entries that are known to be committed would avoid this, but loses the last write, whose commit no record shows. A first promotion waits up to 100 ms instead of 2 ms for a reachable voter.
 
-**Left.** A leader that fails after the rebuild's wait and before a partition has a sealed quorum loses a dead holder's report. The fork then keeps those writes in quarantine or a suffix. The wait also ends if the holder's node continues with another store.
+**Left.** The wait ends if the holder's node continues with another store.
 
 **Tests.** `TestRebuildWaitsForLongerLogThatVoterHasReported`, `TestFirstPromotionAfterRebuildRecordsForkForSilentVoter`.
+
+## A change of the leader before the Seal
+
+A leader that failed after the rebuild's wait, and before a partition had a sealed quorum, lost a dead holder's report. The next leader no longer waited for that store, and the writes survived only in quarantine. A scripted schedule showed it.
+
+**Fix.** The commands that precede the end of the wait write each reported log that one of its voters may lack to the partition's record. A leader that fails earlier leaves the wait open, and the next one needs every inventory again.
+Logs of an abandoned history, or without a committed fork, are omitted. A later report replaces the recorded one.
+
+**Cost.** At most one more record for each partition in a rebuild, and only for one whose voters have reported different logs or have not all answered. It needs cluster version 6. A store that is named as missing and reports later is still recorded only once a quorum is sealed.
+
+**Test.** `TestLeaderChangeBeforeSealKeepsReportOfLongerLog`.

@@ -9,7 +9,8 @@
 **Fix.** `GetNewestLayout` asks up to 16 nodes, and the client keeps the newest routing, so the later checks see no older one. The manager confirms an absence.
 Asking the manager first would delay each start while it is down, and needs a grant on all tables.
 
-**Limit.** If every node that `tail` reaches has old routing, it can still take a deleted subscription's ID, and with a grant on one table it can still miss a new one.
+**Limit.** If every node that `tail` reaches has old routing, it can still take a deleted subscription's ID, and with a grant on one table it can still miss a new one (`TestTailWithTableGrantAndOldRoutingReportsNoAbsence`).
+Such nodes cannot reach the manager either, and a routing table does not tell its age. Both cases end the command with `not_found`, and lose no change.
 
 **Cost.** A silent node delays the start by 2 s.
 
