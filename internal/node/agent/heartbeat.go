@@ -156,9 +156,9 @@ func (a *Agent) maybeSendHeartbeat() {
 }
 
 // isBroadcastDue offsets the count by the node's ID, so that nodes that have started together broadcast at different times.
-func (a *Agent) isBroadcastDue() bool {
-	period := min(max(1, a.routing.table.CountNodes()/minBroadcastCount), maxBroadcastPeriod)
-	return (uint64(a.heartbeat.count)+uint64(a.node))%uint64(period) == 0
+func (h *heartbeatState) isBroadcastDue(node id.Node, nodeCount int) bool {
+	period := min(max(1, nodeCount/minBroadcastCount), maxBroadcastPeriod)
+	return (uint64(h.count)+uint64(node))%uint64(period) == 0
 }
 
 // hasSyncDurationChanged reports whether the manager's comparison of disks may depend on the change.

@@ -71,7 +71,7 @@ func (a *Agent) deliverHeartbeat(heartbeat *wire.Heartbeat) {
 	addresses := a.ListManagerAddresses()
 	// Without another member, small messages on the direct link are better than none.
 	needsPadding := a.now < a.proxy.paddedUntil && len(a.managers.addresses) > 1
-	if a.HasLeader() && !a.isBroadcastDue() {
+	if a.HasLeader() && !a.heartbeat.isBroadcastDue(a.node, a.routing.table.CountNodes()) {
 		addresses = []string{a.managers.leader}
 		if proxyAddress != "" && proxyAddress != a.managers.leader {
 			addresses = append(addresses, proxyAddress)
