@@ -14,7 +14,7 @@ An independent test of restores found it in two forms. A copy of a node had ackn
 
 ## A change of the leader before the Seal
 
-A leader that failed after the rebuild's wait, and before a partition had a sealed quorum, lost a dead holder's report. The next leader no longer waited for that store, and the writes survived only in quarantine. A scripted schedule showed it.
+A leader that failed after the rebuild's wait, and before a partition had a sealed quorum, lost a dead holder's report. The next leader no longer waited for that store, and the writes survived only in quarantine. A scripted schedule showed it. On real processes, the partition served after 14 s without the holder's last entry. With the fix it waits, and has the entry.
 
 **Fix.** The commands that precede the end of the wait write each reported log that one of its voters may lack to the partition's record. A leader that fails earlier leaves the wait open, and the next one needs every inventory again.
 Logs of an abandoned history, or without a committed fork, are omitted. A later report replaces the recorded one.
