@@ -157,18 +157,11 @@ func (f *fixture) startConsumer(collector *feedCollector, startDelay time.Durati
 	return stop
 }
 
-// hasDelayedSubscription is false for storageLoad. Its backlog would triple the data that a repair must copy within repairTimeout.
-func (f *fixture) hasDelayedSubscription() bool {
-	return f.combined != nil && !f.combined.exceedsMemory
-}
-
 func (f *fixture) createSubscriptions() {
 	// The command line has no credential for a cluster with TLS.
 	harness.CallAdmin(f.Cluster, adminClient.UpdateTable, &keelsonv1.UpdateTableRequest{Table: "default", AddSubscription: liveSubscription})
-	if f.hasDelayedSubscription() {
-		f.runCommand("subscription", "create", delayedSubscription)
-	}
 	if f.combined != nil {
+		f.runCommand("subscription", "create", delayedSubscription)
 		f.runCommand("table", "set", resizedTable, "--feed-retention", feedRetention.String())
 	}
 }
@@ -215,8 +208,6 @@ func (f *fixture) drainFeeds() {
 		collectors = append(collectors, l.laggingFeed)
 		defer f.runCommand("subscription", "delete", l.laggingFeed.record.Name, "--table", resizedTable, "--yes")
 		defer l.stopLaggingFeed()
-	}
-	if f.hasDelayedSubscription() {
 		delayed := &feedCollector{prefix: l.prefix, record: feedRecord{Name: delayedSubscription, Table: "default"}}
 		collectors = append(collectors, delayed)
 		defer f.startConsumer(delayed, 0)()
