@@ -16,7 +16,8 @@ func (v violations) checkIdempotencyKeys(events []workerEvent) {
 			continue
 		}
 		key, charge := &keyHistory{Key: event.WorkflowID}, [2]string{event.WorkflowID, event.Charge}
-		if event.Time, event.MinStartTime, event.Table = 0, 0, ""; event.AttemptNonce != "" {
+		// Metadata is no part of a key: after a rollback, another attempt of the same operation can repeat the effect.
+		if event.Time, event.MinStartTime, event.Table, event.Metadata = 0, 0, "", (metadata{}); event.AttemptNonce != "" {
 			// The request of a step is another effect than its delivery to sinkName.
 			event.sinkAttempt = sinkAttempt{AttemptNonce: "any"}
 		}

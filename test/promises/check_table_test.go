@@ -2,8 +2,6 @@ package promises
 
 import "slices"
 
-const codeNotFound = "not_found"
-
 // checkTables requires that a table exists from the return of its creation to the start of its drop, serves nothing
 // after the drop has returned, loses no acknowledged put, and has no acknowledged put of another table.
 func (v violations) checkTables(tables []*tableHistory) {

@@ -55,6 +55,10 @@ const (
 	promiseFeedComplete    promise = "feed has no silent gap"
 	promiseFeedPurge       promise = "feed omits purged changes"
 	promiseSplit           promise = "split is permanent"
+
+	promiseReadOnly        promise = "read-only call"
+	promiseRequireExisting promise = "call that requires an existing workflow"
+	promiseMetadata        promise = "metadata"
 )
 
 // violations holds the descriptions of the violations of each promise.
@@ -101,6 +105,7 @@ func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.
 			found.checkAttempts(key, current, recorded.Isolations)
 		}
 		found.checkItems(key)
+		found.checkCallOptions(key)
 		if !key.IsBulk {
 			maxRecoveryTime = max(maxRecoveryTime, found.checkAvailability(key, recorded.QuorumTimes))
 		}
@@ -115,10 +120,11 @@ func (v violations) checkAttempts(key *keyHistory, current *operation, isolation
 		if !isPermittedResult(current, tried.Result) {
 			v.addViolation(promiseErrorCodes, key, "operation %s returned %+v", current.ID, tried)
 		}
-		if !tried.isDefinite() {
+		// Only a primary can know that a workflow is absent, or that a step has changes.
+		if !tried.isDefinite() && tried.Result.Code != codeNotFound && tried.Result.Code != codeInvalidArgument {
 			continue
 		}
-		if !reflect.DeepEqual(omitMessage(tried.Result), omitMessage(first.Result)) {
+		if tried.isDefinite() && !reflect.DeepEqual(omitMessage(tried.Result), omitMessage(first.Result)) {
 			v.addViolation(promiseRequestID, key, "operation %s returned both %+v and %+v", current.ID, *first, tried)
 		}
 		for _, interval := range isolations {
@@ -144,6 +150,10 @@ func isPermittedResult(current *operation, response result) bool {
 		return !response.IsUnknown && len(current.Request.Conditions) > 0
 	case codeHandlerFailed:
 		return !response.IsUnknown && current.Method == methodCall && decodeJSON[command](current.Request.Input).Fails
+	case codeNotFound:
+		return current.Request.RequireExisting
+	case codeInvalidArgument:
+		return !response.IsUnknown && current.Request.ReadOnly && current.Request.Method == applyMethod
 	default:
 		return isIndefiniteCode(response.Code)
 	}

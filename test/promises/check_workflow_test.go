@@ -56,6 +56,7 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 	}
 	v.checkRequests(recorded, stepsByKey)
 	v.checkHistories(recorded, stepsByKey)
+	v.checkMetadata(recorded, stepsByKey)
 	pairs := maps.Clone(sent)
 	maps.Copy(pairs, received)
 	if recorded.Rollback != nil {

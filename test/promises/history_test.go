@@ -48,10 +48,15 @@ func convertHistoryStep(step *keelsonv1.HistoryStep) historyEntry {
 	return entry
 }
 
-// readHistory reads all pages of the history of key. It reads in a random direction, and returns an ascending slice that is not nil.
+// readHistory reads in a random direction.
 func (f *fixture) readHistory(ctx context.Context, key *keyHistory, pageLimit uint32) ([]historyEntry, error) {
+	return f.readHistoryPages(ctx, key, pageLimit, rand.IntN(2) == 0)
+}
+
+// readHistoryPages reads all pages of the history of key, and returns an ascending slice that is not nil.
+func (f *fixture) readHistoryPages(ctx context.Context, key *keyHistory, pageLimit uint32, isReverse bool) ([]historyEntry, error) {
 	entries := []historyEntry{}
-	request := &keelsonv1.GetHistoryRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key, Limit: pageLimit, Reverse: rand.IntN(2) == 0}
+	request := &keelsonv1.GetHistoryRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key, Limit: pageLimit, Reverse: isReverse}
 	for {
 		page, err := f.client.GetWorkflowHistory(ctx, request)
 		if err != nil {

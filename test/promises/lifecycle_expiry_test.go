@@ -79,7 +79,7 @@ func (f *fixture) useExpiringKey(l *load, random *rand.Rand) {
 	c, state := &expiringClient{fixture: f, key: key.Key, random: random}, expiringState{}
 	actions := []func(){
 		c.putItem, c.putItem, c.putItem, c.putItem, c.incrementItem, c.incrementItem, c.scanKey, c.scanKey, c.callWorkflow, c.repeatRequest,
-		c.callWorkflow, c.readHistory,
+		c.callWorkflow, c.readHistory, c.queryWorkflow,
 	}
 	for index := 0; index < operationCount && !l.isStopping.Load(); index++ {
 		c.current = &expiringOperation{interval: interval{Start: readMonotonicClock()}, Observed: maps.Clone(state), State: maps.Clone(state)}
@@ -216,6 +216,21 @@ func (c *expiringClient) callWorkflow() {
 		c.recordError(fmt.Errorf("a call returned step %d, expected %d", state.StepCount, c.stepCount))
 	}
 	c.storeItem(expiringItem{item{SortKey: stepPrefix + state.Nonce}, maxTime})
+}
+
+// queryWorkflow requires that the workflow exists from its first step until the next purge.
+func (c *expiringClient) queryWorkflow() {
+	var called client.CallResult
+	message := client.Message{Type: accountType, ID: c.key, Method: queryMethod, Input: encodeJSON(command{}), ReadOnly: true, RequireExisting: true}
+	err := c.sendRequest("queries", func(ctx context.Context) (err error) {
+		called, err = c.client.Call(ctx, message)
+		return err
+	})
+	// The query has no request ID, so a repetition can have another result.
+	c.requests = c.requests[:len(c.requests)-1]
+	if c.stepCount == 0 && !errors.Is(err, client.ErrNotFound) || decodeJSON[accountState](called.Output).StepCount != c.stepCount {
+		c.recordError(errors.Join(err, fmt.Errorf("a query returned %q after %d steps", called.Output, c.stepCount)))
+	}
 }
 
 // readHistory requires one record for each step since the last purge.

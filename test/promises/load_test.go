@@ -54,7 +54,7 @@ func newLoad(prefix string, transports []transport) *load {
 	}
 }
 
-// startClients runs goroutinesPerKey closed loops on each key but the bulk keys.
+// startClients runs goroutinesPerKey closed loops, and one for makeRestrictedCall, on each key but the bulk keys.
 func (l *load) startClients(seed uint64, goroutinesPerKey int, meanPause time.Duration) {
 	for keyIndex, key := range l.record.Keys {
 		if key.IsBulk {
@@ -69,6 +69,13 @@ func (l *load) startClients(seed uint64, goroutinesPerKey int, meanPause time.Du
 				}
 			})
 		}
+		random := rand.New(rand.NewPCG(^seed, uint64(keyIndex)))
+		l.goroutines.Go(func() {
+			for !l.isStopping.Load() {
+				l.runOperation(random, key, l.makeRestrictedCall(random, key), l.transports)
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(2*meanPause)))
+			}
+		})
 	}
 }
 
@@ -191,6 +198,13 @@ func (l *load) makeWorkflowOperation(random *rand.Rand, key *keyHistory) *operat
 	case choice < 6 && isAccount:
 		created.Method, body.Delay = methodSend, "0.500s"
 	}
+	body.RequireExisting = created.Method == methodCall && random.IntN(4) == 0
+	if random.IntN(3) > 0 {
+		body.Metadata.Trace = created.ID
+	}
+	if random.IntN(6) == 0 {
+		input.NextMetadata = []*metadata{{}, {Trace: "after " + created.ID}}[random.IntN(2)]
+	}
 	body.Input = encodeJSON(input)
 	return created
 }
@@ -247,7 +261,11 @@ func (l *load) addOperation(key *keyHistory, added *operation) {
 
 func (l *load) runAttempt(key *keyHistory, current *operation, via transport, timeout time.Duration) result {
 	start := readMonotonicClock()
-	response := via.execute(current.Method, current.Request, timeout)
+	body := current.Request
+	if body.Metadata.Trace != "" {
+		body.Metadata.Span = formatSpan(start)
+	}
+	response := via.execute(current.Method, body, timeout)
 	end := readMonotonicClock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

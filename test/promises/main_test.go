@@ -115,6 +115,7 @@ func (f *fixture) newHTTPTransport(node *harness.Process) transport {
 func TestFixedSchedules(t *testing.T) {
 	t.Parallel()
 	t.Run("ContractHoldsWithoutFaults", checkContractHoldsWithoutFaults)
+	t.Run("RareCasesOfWorkflows", checkRareCasesOfWorkflows)
 	t.Run("SecondaryDetectsRollbackOfPrimary", checkSecondaryDetectsRollbackOfPrimary)
 	t.Run("SlowClockFiresNoTimerEarly", checkSlowClockFiresNoTimerEarly)
 	t.Run("MessageOfDroppedTableMissesItsSuccessor", checkMessageOfDroppedTableMissesItsSuccessor)
@@ -271,6 +272,9 @@ func (f *fixture) finishRound() {
 		for _, current := range key.Operations {
 			counts["operations"]++
 			for _, tried := range current.Attempts {
+				if current.Request.ReadOnly {
+					counts["read-only attempts"]++
+				}
 				counts[cmp.Or(tried.Result.Code, "ok")+map[bool]string{true: " (unknown)"}[tried.Result.IsUnknown]]++
 			}
 		}

@@ -118,11 +118,13 @@ func mutateHistoryEntry(index int, mutate func(*historyEntry)) func(*featureExam
 	}
 }
 
-var featureMutations = []struct {
+type featureMutation struct {
 	name     string
 	violated promise
 	mutate   func(e *featureExample)
-}{
+}
+
+var featureMutations = []featureMutation{
 	{"lost reply", promiseReplyOnce, func(e *featureExample) { e.steps[timeoutReplyIndex].Command = command{} }},
 	{"second reply", promiseReplyOnce, func(e *featureExample) { e.addStep("", e.steps[timeoutReplyIndex].Command) }},
 	{"wrong pending count", promiseReplyOnce, func(e *featureExample) { e.getReply(sinkReplyIndex).PendingCount-- }},
@@ -192,17 +194,21 @@ var featureMutations = []struct {
 }
 
 func TestChecksDetectMutatedFeatureRecords(t *testing.T) {
-	if found := newFeatureExample().checkRecord(); len(found) > 0 {
-		t.Fatalf("the valid record has the violations %v", found)
-	}
+	requireDetections(t, newFeatureExample, featureMutations)
 	recovered := newFeatureExample()
 	recovered.deleteFeedEvents(1, 2)
 	recovered.addRecoveryAndGap("default", time.Second)
 	if found := recovered.checkRecord(); len(found) > 0 {
 		t.Fatalf("the valid record with a gap has the violations %v", found)
 	}
-	for _, current := range featureMutations {
-		mutated := newFeatureExample()
+}
+
+func requireDetections(t *testing.T, newValidExample func() *featureExample, mutations []featureMutation) {
+	if found := newValidExample().checkRecord(); len(found) > 0 {
+		t.Fatalf("the valid record has the violations %v", found)
+	}
+	for _, current := range mutations {
+		mutated := newValidExample()
 		current.mutate(mutated)
 		if found := mutated.checkRecord(); len(found[current.violated]) == 0 {
 			t.Errorf("mutation %q has the violations %v, expected one of %q", current.name, found, current.violated)

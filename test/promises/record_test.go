@@ -21,6 +21,7 @@ const (
 	codeConditionFailed = "failed_precondition"
 	codeHandlerFailed   = "aborted"
 	codeInvalidArgument = "invalid_argument"
+	codeNotFound        = "not_found"
 	codeExhausted       = "resource_exhausted"
 	codeNoResponse      = "no_response"
 )
@@ -43,6 +44,10 @@ type request struct {
 	Method       string      `json:"method,omitempty"`
 	Input        []byte      `json:"input,omitempty"`
 	Delay        string      `json:"delay,omitempty"`
+
+	ReadOnly        bool     `json:"readOnly,omitempty"`
+	RequireExisting bool     `json:"requireExisting,omitempty"`
+	Metadata        metadata `json:"metadata,omitzero"`
 }
 
 type condition struct {
@@ -143,8 +148,9 @@ type workerEvent struct {
 	Time                              time.Duration
 	WorkflowID, Nonce, IdempotencyKey string
 	// Charge is the payload of a delivery to chargeSinkName, which has no Nonce.
-	Charge string `json:",omitempty"`
-	Table  string
+	Charge   string `json:",omitempty"`
+	Table    string
+	Metadata metadata `json:",omitzero"`
 	sinkAttempt
 }
 

@@ -36,7 +36,10 @@ func newNativeTransport(name string, native *client.Client) transport {
 }
 
 func executeNative(ctx context.Context, table *client.Client, method string, body request) (response result, err error) {
-	message := client.Message{Type: body.Type, ID: body.WorkflowID, Method: body.Method, Input: body.Input, RequestID: body.RequestID}
+	message := client.Message{
+		Type: body.Type, ID: body.WorkflowID, Method: body.Method, Input: body.Input, RequestID: body.RequestID,
+		ReadOnly: body.ReadOnly, RequireExisting: body.RequireExisting, Metadata: body.Metadata.mapEntries(),
+	}
 	switch method {
 	case methodGet:
 		found, err := table.Get(ctx, body.PartitionKey, body.SortKey)
@@ -112,7 +115,7 @@ func newHTTPTransport(name, baseURL string, httpClient *http.Client) transport {
 }
 
 func requiresRequestID(method string, body request) bool {
-	return method == methodSend || method == methodCall && body.Method != queryMethod ||
+	return method == methodSend || method == methodCall && body.Method != queryMethod && !body.ReadOnly ||
 		slices.ContainsFunc(body.Mutations, func(current mutation) bool { return current.Increment != nil })
 }
 

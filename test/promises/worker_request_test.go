@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,9 +20,11 @@ const (
 // requestPlan describes the request of a step.
 type requestPlan struct {
 	// Receiver is a workflow ID, or empty for replySinkName.
-	Receiver    string `json:",omitempty"`
-	ReplyMethod string
-	Timeout     time.Duration
+	Receiver string `json:",omitempty"`
+	// ReceiverType is accountType if it is empty.
+	ReceiverType string `json:",omitempty"`
+	ReplyMethod  string
+	Timeout      time.Duration
 	// Sleep delays the result. Fails makes it a permanent failure.
 	Sleep time.Duration `json:",omitempty"`
 	Fails bool          `json:",omitempty"`
@@ -56,7 +59,8 @@ func sendRequest(step *workflow.Step[accountState], plan requestPlan, nonce stri
 		step.RequestSink(replySinkName, requestPayload{plan, nonce}, options)
 		return
 	}
-	step.RequestWorkflow(plan.Receiver, applyToAccount.With(command{RequestNonce: nonce, Sleep: plan.Sleep, Fails: plan.Fails}), options)
+	method := workflow.NewMethod[command, accountState](cmp.Or(plan.ReceiverType, accountType), applyMethod)
+	step.RequestWorkflow(plan.Receiver, method.With(command{RequestNonce: nonce, Sleep: plan.Sleep, Fails: plan.Fails}), options)
 }
 
 func registerReplyHandlers(definition *workflow.Type[accountState]) {
@@ -85,7 +89,8 @@ func answerRequest(ctx context.Context, effect workflow.Effect, appendEvent func
 	default:
 		tried.Status, output.Nonce = workflow.ReplyOK, tried.AttemptNonce
 	}
-	event := workerEvent{Table: effect.Table, WorkflowID: effect.WorkflowID, Nonce: payload.Nonce, IdempotencyKey: effect.IdempotencyKey, sinkAttempt: tried}
+	event := describeEffect(effect)
+	event.Nonce, event.sinkAttempt = payload.Nonce, tried
 	if err := appendEvent(event); err != nil {
 		return output, err
 	}

@@ -48,6 +48,8 @@ type command struct {
 	ReadsCounter, Fails, Stops bool `json:",omitempty"`
 	// HasBusinessKey emits a charge with ID as its business key.
 	HasBusinessKey bool `json:",omitempty"`
+	// NextMetadata replaces the metadata of the step's timers, messages and effects.
+	NextMetadata *metadata `json:",omitempty"`
 	// Request makes the step send a request, whose receiving step has the sending step's nonce as RequestNonce. Reply is
 	// set in a reply step. Neither of those has an ID.
 	Request      *requestPlan `json:",omitempty"`
@@ -74,6 +76,7 @@ type stepEntry struct {
 	// PartitionTime is Step.Now in microseconds. Time is the monotonic time of the execution.
 	PartitionTime int64
 	Time          time.Duration
+	Metadata      metadata `json:",omitzero"`
 }
 
 // readMonotonicClock returns a time that all processes of the machine share, and that no clock fault changes.
@@ -92,6 +95,10 @@ func applyCommand(step *workflow.Step[accountState], input command) (accountStat
 	entry := stepEntry{
 		Command: input, Number: step.State.StepCount + 1, Nonce: rand.Text(), PreviousNonce: step.State.Nonce,
 		ActivationNumber: step.GetActivationNumber(), PartitionTime: step.GetTime().UnixMicro(), Time: readMonotonicClock(),
+		Metadata: convertMetadata(step.GetMetadata()),
+	}
+	if input.NextMetadata != nil {
+		step.SetMetadata(input.NextMetadata.mapEntries())
 	}
 	if input.ReadsCounter {
 		counter, err := step.GetItem(countKey)
@@ -172,6 +179,10 @@ func runResident(resident *workflow.Resident[accountState], appendEvent func(wor
 	}
 }
 
+func describeEffect(effect workflow.Effect) workerEvent {
+	return workerEvent{Table: effect.Table, WorkflowID: effect.WorkflowID, IdempotencyKey: effect.IdempotencyKey, Metadata: convertMetadata(effect.Metadata)}
+}
+
 // runWorker is the main function of a worker process. All workers append to the file at eventPath.
 func runWorker(name, endpoints, eventPath string) error {
 	eventFile, err := os.OpenFile(eventPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
@@ -200,10 +211,14 @@ func runWorker(name, endpoints, eventPath string) error {
 	})
 	worker.Register(newAccountType(accountType), residents)
 	worker.RegisterSink(sinkName, func(_ context.Context, effect workflow.Effect) error {
-		return appendEvent(workerEvent{Table: effect.Table, WorkflowID: effect.WorkflowID, Nonce: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
+		event := describeEffect(effect)
+		event.Nonce = string(effect.Payload)
+		return appendEvent(event)
 	})
 	worker.RegisterSink(chargeSinkName, func(_ context.Context, effect workflow.Effect) error {
-		return appendEvent(workerEvent{Table: effect.Table, WorkflowID: effect.WorkflowID, Charge: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
+		event := describeEffect(effect)
+		event.Charge = string(effect.Payload)
+		return appendEvent(event)
 	})
 	registerReplySink(worker, appendEvent)
 	worker.RegisterSubscription(liveSubscription, newFeedRecorder(func(events []feedEvent) error { return appendFeedEvents(feedFile, events) }))
