@@ -58,6 +58,7 @@ const (
 
 	promiseReadOnly        promise = "read-only call"
 	promiseRequireExisting promise = "call that requires an existing workflow"
+	promiseAutomaticSplit  promise = "large partitions split"
 	promiseMetadata        promise = "metadata"
 )
 
@@ -75,6 +76,7 @@ func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.
 	found.checkTables(recorded.Tables)
 	found.checkFeeds(recorded)
 	found.checkSplits(recorded)
+	found.checkAutomaticSplits(recorded)
 	if recorded.Rollback != nil {
 		found.checkRisingNumbers(recorded)
 		if recorded.Rollback.Suffixes != nil {
@@ -124,7 +126,7 @@ func (v violations) checkAttempts(key *keyHistory, current *operation, isolation
 		if !tried.isDefinite() && tried.Result.Code != codeNotFound && tried.Result.Code != codeInvalidArgument {
 			continue
 		}
-		if tried.isDefinite() && !reflect.DeepEqual(omitMessage(tried.Result), omitMessage(first.Result)) {
+		if tried.isDefinite() && !isSameResult(tried.Result, first.Result) {
 			v.addViolation(promiseRequestID, key, "operation %s returned both %+v and %+v", current.ID, *first, tried)
 		}
 		for _, interval := range isolations {
@@ -135,17 +137,23 @@ func (v violations) checkAttempts(key *keyHistory, current *operation, isolation
 	}
 }
 
-// omitMessage removes the error text, whose format depends on the transport.
-func omitMessage(response result) result {
-	response.Message = ""
-	return response
+// isSameResult ignores the error text, whose format depends on the transport.
+func isSameResult(a, b result) bool {
+	if a.IsFromSDKProgram || b.IsFromSDKProgram {
+		a.ActivationNumber, a.IsFromSDKProgram = b.ActivationNumber, b.IsFromSDKProgram
+	}
+	a.Message = b.Message
+	return reflect.DeepEqual(a, b)
 }
 
 // isPermittedResult reports whether the documents allow response for a valid request.
 func isPermittedResult(current *operation, response result) bool {
 	switch response.Code {
-	case codeOK, codeExhausted:
+	case codeOK:
 		return !response.IsUnknown
+	case codeExhausted:
+		// The other SDKs keep the code of the last attempt, also after an earlier one with an unknown outcome.
+		return !response.IsUnknown || response.IsFromSDKProgram
 	case codeConditionFailed:
 		return !response.IsUnknown && len(current.Request.Conditions) > 0
 	case codeHandlerFailed:

@@ -138,7 +138,7 @@ func (v violations) checkCallsAndSends(key *keyHistory, steps []committedStep) {
 			observed.end = maxTime
 		case isAcknowledged:
 			step, state := steps[observed.changeNumber-1], decodeJSON[accountState](definite.Result.Output)
-			if state.Nonce != step.Nonce || definite.Result.ActivationNumber != step.ActivationNumber {
+			if state.Nonce != step.Nonce || !definite.Result.IsFromSDKProgram && definite.Result.ActivationNumber != step.ActivationNumber {
 				v.addViolation(promiseStepOnce, key, "call %s returned %+v, but committed %+v", current.ID, *definite, step)
 			}
 		}

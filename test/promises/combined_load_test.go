@@ -36,6 +36,10 @@ func (f *fixture) startCombinedLoad(started *load) {
 	if f.combined.exceedsMemory {
 		started.startColdClients(f.Random.Uint64(), &storageLoad)
 	}
+	if f.combined.splitsAutomatically {
+		started.startColdClients(f.Random.Uint64(), &splitLoad)
+		f.startAutomaticSplits(started)
+	}
 	if f.combined.dropsTables {
 		random := rand.New(rand.NewPCG(f.Random.Uint64(), 0))
 		started.goroutines.Go(func() { f.cycleTables(started, random) })

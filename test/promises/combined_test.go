@@ -33,6 +33,9 @@ type combinedRun struct {
 	// undoesCommits marks the recoveryScenarios. Their operator follows no split, so the splits precede them.
 	undoesCommits bool
 	lifecycle     lifecycleMode
+	// splitsAutomatically gives the default table the lowest threshold, and splitLoad.
+	splitsAutomatically bool
+	sdk                 *sdkProgram
 	// exceedsMemory gives each node several times as much data as memory. storageCounters then has the storageMetrics.
 	exceedsMemory   bool
 	storageCounters map[string]counterByProcess
@@ -52,6 +55,7 @@ var combinedRuns = []combinedRun{
 	{name: "DamageOnEveryNode", nodeCount: 3, scenarios: blockDamageScenarios, scenariosPerRound: 3, damagedNodeCount: 3},
 	{name: "Clocks", nodeCount: 5, scenarios: clockScenarios, scenariosPerRound: 3, dropsTables: true},
 	{name: "Zones", nodeCount: 6, scenarios: zoneScenarios, scenariosPerRound: 4, hasZones: true, dropsTables: true},
+	{name: "AutomaticSplits", nodeCount: 5, scenarios: lifecycleScenarios, scenariosPerRound: 4, splitsAutomatically: true},
 	{name: "RecoveriesOn3Nodes", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1, undoesCommits: true},
 	{name: "RecoveriesOn5Nodes", nodeCount: 5, scenarios: recoveryScenarios, scenariosPerRound: 1, undoesCommits: true},
 	{name: "LifecycleWithDailyFaults", nodeCount: 5, scenarios: lifecycleScenarios, scenariosPerRound: 4, lifecycle: restoresUnderFaults},
@@ -120,10 +124,10 @@ func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
 	if run.hasZones {
 		shape.ZoneCount = zoneCount
 	}
-	f := startFixture(t, harness.Options{
+	f := startFixtureWithSDK(t, harness.Options{
 		Shape: shape, NetworkFaults: true, DiskFaults: true,
 		Seed: runSeed, NodeFlags: append(nodeFlags, "--log-retention", fmt.Sprint(logRetentionBytes)),
-	}, 2)
+	}, 2, run.sdk)
 	f.combined, f.splitsUnderFaults = run, !run.undoesCommits
 	f.Random.Shuffle(len(scenarios), func(a, b int) { scenarios[a], scenarios[b] = scenarios[b], scenarios[a] })
 	f.runRounds(scenarios, scenarios, *duration)

@@ -47,6 +47,8 @@ type feedMutation struct {
 	Deleted     bool      `json:",omitempty"`
 	ValueDigest uint64    `json:",omitempty"`
 	ExpireTime  time.Time `json:",omitzero"`
+	// Value replaces ValueDigest in the file of another language's worker.
+	Value []byte `json:",omitempty"`
 }
 
 // feedRecord holds the events of one subscription for the keys of one round, in the order of their arrival.
@@ -72,7 +74,9 @@ func newFeedRecorder(recordEvents func([]feedEvent) error) workflow.Subscription
 					ConfigurationNumber: change.ConfigurationNumber, Version: change.Version, Purged: change.Purged,
 				}
 				for _, changed := range change.Mutations {
-					event.Mutations = append(event.Mutations, feedMutation{changed.SortKey, changed.Deleted, xxh3.Hash(changed.Value), changed.ExpireTime})
+					event.Mutations = append(event.Mutations, feedMutation{
+						SortKey: changed.SortKey, Deleted: changed.Deleted, ValueDigest: xxh3.Hash(changed.Value), ExpireTime: changed.ExpireTime,
+					})
 				}
 				events = append(events, event)
 			}
@@ -130,7 +134,13 @@ func (f *fixture) readLiveFeed(collector *feedCollector) {
 	content = content[:bytes.LastIndexByte(content, '\n')+1]
 	f.feedOffset += int64(len(content))
 	for line := range bytes.Lines(content) {
-		f.requireNoError(collector.addEvents([]feedEvent{decodeJSON[feedEvent](line)}))
+		event := decodeJSON[feedEvent](line)
+		for index, changed := range event.Mutations {
+			if changed.Value != nil {
+				event.Mutations[index].ValueDigest, event.Mutations[index].Value = xxh3.Hash(changed.Value), nil
+			}
+		}
+		f.requireNoError(collector.addEvents([]feedEvent{event}))
 	}
 }
 

@@ -124,6 +124,9 @@ func (m *historyModel) predictEntry(step committedStep, actual historyEntry) his
 		Cause: keelsonv1.StepCause_STEP_CAUSE_MESSAGE, Method: applyMethod, Command: input,
 		Effects: []historyEffect{{Sink: sinkName, IdempotencyKey: m.keys[[2]string{sinkName, step.Nonce}]}},
 	}
+	if step.HasMillisecondTime {
+		entry.PartitionTime += actual.PartitionTime % 1000
+	}
 	switch sent := m.operations[input.ID]; {
 	case input.Reply != nil:
 		received := *input.Reply

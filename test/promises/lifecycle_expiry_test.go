@@ -146,6 +146,9 @@ func (c *expiringClient) putItem() {
 	stored := client.Item{SortKey: sortKey, Value: strconv.AppendInt(nil, 1+c.random.Int64N(1e12), 10)}
 	if c.random.IntN(3) > 0 {
 		stored.ExpireTime = time.Now().Add(time.Duration(c.random.Int64N(int64(8 * time.Second >> c.random.IntN(7))))).Truncate(time.Microsecond)
+		if c.sdk != nil && c.sdk.hasMillisecondTimes {
+			stored.ExpireTime = stored.ExpireTime.Truncate(time.Millisecond)
+		}
 	}
 	var conditions []client.Condition
 	previous, isPresent := c.current.State[sortKey]

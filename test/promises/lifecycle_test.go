@@ -20,10 +20,14 @@ import (
 // TestLifecyclePromisesHoldUnderFaults is the short form of the Lifecycle runs of TestPromisesHoldUnderCombinedFaults.
 func TestLifecyclePromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	scenarios := append(selectScenarios(basicScenarios, "kill", "pause", "isolate"),
-		scenario{"power loss", func(f *fixture) { f.restartAfterPowerLoss(f.listServers()...) }})
+	scenarios := listShortScenarios()
 	run := combinedRun{nodeCount: 3, scenariosPerRound: len(scenarios), lifecycle: restoresUnderFaults}
 	run.checkScenarios(t, scenarios)
+}
+
+func listShortScenarios() []scenario {
+	return append(selectScenarios(basicScenarios, "kill", "pause", "isolate"),
+		scenario{"power loss", func(f *fixture) { f.restartAfterPowerLoss(f.listServers()...) }})
 }
 
 var lifecycleScenarios = selectScenarios(allScenarios,
@@ -219,5 +223,8 @@ func countLifecycleEvents(recorded *roundRecord, counts map[string]int, depth in
 	}
 	counts["table scans"] += len(recorded.TableScans)
 	counts["splits"] += len(recorded.Splits)
+	if splits := recorded.AutomaticSplits; splits != nil {
+		counts["partitions gained"] += len(splits.IndexLists[len(splits.IndexLists)-1]) - len(splits.IndexLists[0])
+	}
 	counts["pauses"] += len(recorded.Pauses)
 }

@@ -62,6 +62,8 @@ type fixture struct {
 	*harness.Cluster
 	t      *testing.T
 	client *client.Client
+	// sdk is nil if all clients and workers use Go.
+	sdk *sdkProgram
 	// faults is set by runRounds.
 	faults    *injector.Injector
 	eventPath string
@@ -80,7 +82,11 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {
-	f := &fixture{t: t}
+	return startFixtureWithSDK(t, options, workerCount, nil)
+}
+
+func startFixtureWithSDK(t *testing.T, options harness.Options, workerCount int, sdk *sdkProgram) *fixture {
+	f := &fixture{t: t, sdk: sdk}
 	executable, err := os.Executable()
 	f.requireNoError(err)
 	var endpoints string
@@ -89,12 +95,17 @@ func startFixture(t *testing.T, options harness.Options, workerCount int) *fixtu
 		if configure != nil {
 			configure(spec)
 		}
-		if spec.Role == devcluster.RoleWorker {
+		if spec.Role == devcluster.RoleWorker && sdk != nil {
+			spec.Command = append(slices.Clone(sdk.command), "worker", endpoints, spec.Name, f.eventPath)
+		} else if spec.Role == devcluster.RoleWorker {
 			spec.Command = []string{executable, workerArgument, spec.Name, endpoints, f.eventPath}
 		}
 	}
 	f.Cluster = harness.Start(t, options)
 	endpoints, f.eventPath, f.client = strings.Join(f.ListEndpoints(), ","), filepath.Join(f.Directory, "worker-events.jsonl"), f.NewClient()
+	if sdk != nil {
+		endpoints = f.formatHTTPEndpoints()
+	}
 	f.AddProcesses(devcluster.RoleWorker, workerCount)
 	return f
 }
@@ -145,6 +156,12 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 	transports := []transport{
 		newNativeTransport("native-0", f.NewClient()), newNativeTransport("native-1", f.NewClient()),
 		newNativeTransport(minorityClientName, f.NewClient(client.WithDialer(f.faults.ClientHost.Dial))),
+	}
+	if f.sdk != nil {
+		transports = []transport{
+			f.startSDKTransport("sdk-0", nil), f.startSDKTransport("sdk-1", nil),
+			f.startSDKTransport(minorityClientName, f.faults.ClientHost.GetCommandPrefix()), transports[0],
+		}
 	}
 	for _, node := range f.ListNodes() {
 		transports = append(transports, f.newHTTPTransport(node))
@@ -249,6 +266,9 @@ func (f *fixture) finishRound() {
 	}
 	f.requireNoError(f.load.makeResidentStop()())
 	f.WaitUntil(drainTimeout, "no workflow has pending work", f.readFinalState)
+	if recorded.AutomaticSplits != nil {
+		f.finishAutomaticSplits(recorded)
+	}
 	f.drainFeeds()
 	f.readFinalIndexes(recorded)
 	if f.combined != nil {

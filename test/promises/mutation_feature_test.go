@@ -49,6 +49,9 @@ func newFeatureExample() *featureExample {
 	})
 	e.attempt = &e.WorkerEvents[len(e.WorkerEvents)-1]
 	e.Splits = []*splitRecord{{Index: 1, FinalIndex: 17, InitialCount: 4}}
+	e.AutomaticSplits = &automaticSplits{
+		IndexLists: [][]uint32{{0, 1, 2, 3}, {0, 6, 7, 2, 3}, {0, 16, 17, 7, 2, 3}}, FinalIndexes: map[string]uint32{e.register.Key: 17},
+	}
 	e.HistoryReads = []*historyRead{{
 		interval: makeSecondInterval(10), IsPresent: map[string]bool{"second": true},
 		Calls: map[string]interval{"first": makeSecondInterval(1), "second": makeSecondInterval(9)},
@@ -190,6 +193,8 @@ var featureMutations = []featureMutation{
 	{"purged change is delivered", promiseFeedPurge, func(e *featureExample) { e.feed.Events[3].ConsumerStart = time.Minute }},
 
 	{"undone split", promiseSplit, func(e *featureExample) { e.Splits[0].FinalIndex = 1 }},
+	{"undone automatic split", promiseSplit, func(e *featureExample) { e.AutomaticSplits.addIndexList([]uint32{0, 6, 7, 2, 3}) }},
+	{"large partition stays whole", promiseAutomaticSplit, func(e *featureExample) { e.register.FinalItems[2].Value = make([]byte, maxPartitionBytes) }},
 	{"key in another partition's child", promiseSplit, func(e *featureExample) { e.Splits[0].FinalIndex = 8 }},
 }
 

@@ -89,6 +89,8 @@ type result struct {
 	Code             string   `json:"code"`
 	Message          string   `json:"message"`
 	IsUnknown        bool     `json:"isUnknown"`
+	// IsFromSDKProgram marks a result without ActivationNumber.
+	IsFromSDKProgram bool `json:",omitempty"`
 }
 
 // attempt is one call of a client. Its times are nanoseconds of the machine's monotonic clock.
@@ -168,10 +170,11 @@ type roundRecord struct {
 	// QuorumTimes are the times from which the manager and every partition had a connected quorum.
 	QuorumTimes []time.Duration
 	// Rollback is set if an operator has undone a part of this round's history.
-	Rollback *rollback `json:",omitempty"`
-	Tables   []*tableHistory
-	Feeds    []feedRecord
-	Splits   []*splitRecord
+	Rollback        *rollback `json:",omitempty"`
+	Tables          []*tableHistory
+	Feeds           []feedRecord
+	Splits          []*splitRecord
+	AutomaticSplits *automaticSplits `json:",omitempty"`
 	// GapCauseTimes has for each table the start of its first forced recovery, or of the return of a holder of undone writes.
 	GapCauseTimes map[string]time.Duration `json:",omitempty"`
 

@@ -76,7 +76,9 @@ type stepEntry struct {
 	// PartitionTime is Step.Now in microseconds. Time is the monotonic time of the execution.
 	PartitionTime int64
 	Time          time.Duration
-	Metadata      metadata `json:",omitzero"`
+	// HasMillisecondTime is set if the SDK has rounded PartitionTime down to milliseconds.
+	HasMillisecondTime bool     `json:",omitempty"`
+	Metadata           metadata `json:",omitzero"`
 }
 
 // readMonotonicClock returns a time that all processes of the machine share, and that no clock fault changes.
