@@ -19,11 +19,6 @@ type requestHistory struct {
 	receiverSteps []committedStep
 }
 
-// getDeadline returns the partition time of the timeout.
-func (r *requestHistory) getDeadline() int64 {
-	return r.PartitionTime + r.Command.Request.Timeout.Microseconds()
-}
-
 func listSteps(key *keyHistory) (steps []committedStep) {
 	for _, stored := range listByVersion(key, stepPrefix) {
 		steps = append(steps, decodeStep(stored))
@@ -126,7 +121,7 @@ func (v violations) checkRequestAttempts(recorded *roundRecord, sent *requestHis
 		}
 	}
 	for _, step := range sent.receiverSteps {
-		if step.PartitionTime > sent.getDeadline()+clockTolerance.Microseconds() {
+		if step.measureTimeSince(sent.committedStep) > sent.Command.Request.Timeout+clockTolerance {
 			v.addViolation(promiseRequestAttempts, sent.key, "step %+v started after the timeout of step %+v", step, sent.committedStep)
 		}
 	}
@@ -135,12 +130,14 @@ func (v violations) checkRequestAttempts(recorded *roundRecord, sent *requestHis
 // checkReply requires that the status, the output and the error of the reply in step have a cause.
 func (v violations) checkReply(recorded *roundRecord, sent *requestHistory, step committedStep) {
 	received, plan := step.Command.Reply, sent.Command.Request
-	var isExplained bool
+	isExplained, violated := false, promiseReplyStatus
 	switch {
 	case received.WorkflowID != plan.Receiver || (received.Sink == replySinkName) != (plan.Receiver == ""):
 	case len(sent.attempts) > 0 && received.IdempotencyKey != sent.attempts[0].IdempotencyKey:
 	case received.Status == workflow.ReplyTimedOut:
-		isExplained = step.PartitionTime >= sent.getDeadline() && received.Output == accountState{}
+		if (received.Output == accountState{}) {
+			isExplained, violated = step.measureTimeSince(sent.committedStep) >= plan.Timeout, step.selectTimePromise(sent.committedStep, violated)
+		}
 	case plan.Receiver == "":
 		isExplained = slices.ContainsFunc(sent.attempts, func(event workerEvent) bool {
 			return event.Status == received.Status && event.AttemptNonce == received.Output.Nonce+received.Error
@@ -152,7 +149,7 @@ func (v violations) checkReply(recorded *roundRecord, sent *requestHistory, step
 			len(sent.receiverSteps) == 1 && received.Output.Nonce == sent.receiverSteps[0].Nonce)
 	}
 	if !isExplained {
-		v.addViolation(promiseReplyStatus, sent.key, "step %+v has the reply %+v to the request %+v of step %+v, with the attempts %+v and the steps %+v",
+		v.addViolation(violated, sent.key, "step %+v has the reply %+v to the request %+v of step %+v, with the attempts %+v and the steps %+v",
 			step, *received, *plan, sent.committedStep, sent.attempts, sent.receiverSteps)
 	}
 }

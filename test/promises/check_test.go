@@ -59,7 +59,9 @@ const (
 	promiseReadOnly        promise = "read-only call"
 	promiseRequireExisting promise = "call that requires an existing workflow"
 	promiseAutomaticSplit  promise = "large partitions split"
-	promiseMetadata        promise = "metadata"
+	// promiseFastReboot is a known issue.
+	promiseFastReboot promise = "clocks that are ahead at a reboot move no time and shorten no delay"
+	promiseMetadata   promise = "metadata"
 )
 
 // violations holds the descriptions of the violations of each promise.

@@ -19,6 +19,36 @@ const maxTimeLead = 10 * time.Minute
 type committedStep struct {
 	stepEntry
 	version uint64
+	// clockOffset is fastClockOffset if the handler has seen the time of the fast clocks, and otherwise 0.
+	clockOffset time.Duration
+}
+
+// findClockOffset accepts only the offset of the fast clocks, and only until their correction.
+func (r *roundRecord) findClockOffset(step committedStep) time.Duration {
+	lead := time.UnixMicro(step.PartitionTime).Sub(monotonicEpoch.Add(step.Time))
+	if lead > fastClockOffset-maxTimeLead && lead <= fastClockOffset+clockTolerance &&
+		slices.ContainsFunc(r.FastClocks, func(span interval) bool { return span.containsTime(step.Time) }) {
+		return fastClockOffset
+	}
+	return 0
+}
+
+// measureTimeSince returns the difference of the partition times without a change of clockOffset. The cluster has measured
+// such a change with an error, for which it adds clockTolerance.
+func (s committedStep) measureTimeSince(earlier committedStep) time.Duration {
+	elapsed := time.Duration(s.PartitionTime-earlier.PartitionTime) * time.Microsecond
+	if s.clockOffset != earlier.clockOffset {
+		elapsed += earlier.clockOffset - s.clockOffset + clockTolerance
+	}
+	return elapsed
+}
+
+// selectTimePromise returns promiseFastReboot if the fast clocks have moved the time between earlier and s, and otherwise usual.
+func (s committedStep) selectTimePromise(earlier committedStep, usual promise) promise {
+	if s.clockOffset > earlier.clockOffset {
+		return promiseFastReboot
+	}
+	return usual
 }
 
 func decodeStep(stored item) committedStep {
@@ -40,6 +70,9 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 			continue
 		}
 		steps := listSteps(key)
+		for index, step := range steps {
+			steps[index].clockOffset = recorded.findClockOffset(step)
+		}
 		stepsByKey[key] = steps
 		for _, step := range steps {
 			if pair := [2]string{key.Key, step.Command.Receiver}; pair[1] != "" {
@@ -78,12 +111,12 @@ func (v violations) checkStepChain(key *keyHistory, steps []committedStep) {
 		if step.Number != previous.Number+1 || step.PreviousNonce != previous.Nonce || step.ActivationNumber < previous.ActivationNumber {
 			v.addViolation(promiseStepChain, key, "step %+v follows %+v", step, previous)
 		}
-		if step.PartitionTime < previous.PartitionTime {
+		if previous.Number > 0 && step.measureTimeSince(previous) < 0 {
 			v.addViolation(promisePartitionTime, key, "step %+v follows %+v", step, previous)
 		}
 		elapsed := step.Time - previous.Time
 		if lead := time.Duration(step.PartitionTime-previous.PartitionTime)*time.Microsecond - elapsed; previous.Number > 0 && lead > maxTimeLead {
-			v.addViolation(promiseClusterTime, key, "the time of step %+v is %v ahead of that of %+v", step, lead, previous)
+			v.addViolation(step.selectTimePromise(previous, promiseClusterTime), key, "the time of step %+v is %v ahead of that of %+v", step, lead, previous)
 		}
 		var counterVersion uint64
 		if count := sort.Search(len(writes), func(index int) bool { return writes[index].Version > step.version }); count > 0 {
@@ -133,7 +166,10 @@ func (v violations) checkCallsAndSends(key *keyHistory, steps []committedStep) {
 			if delay := parseDelay(current.Request); delay == 0 {
 				inbox = append(inbox, observed)
 			} else if actual := steps[observed.changeNumber-1].Time - start; actual < delay-clockTolerance {
-				v.addViolation(promiseTimerNotEarly, key, "message %s with delay %v ran after %v", current.ID, delay, actual)
+				// The step that precedes the send tells which time its delay has started from.
+				earlier := steps[max(sort.Search(len(steps), func(index int) bool { return steps[index].Time > start })-1, 0)]
+				violated := steps[observed.changeNumber-1].selectTimePromise(earlier, promiseTimerNotEarly)
+				v.addViolation(violated, key, "message %s with delay %v ran after %v", current.ID, delay, actual)
 			}
 			observed.end = maxTime
 		case isAcknowledged:
@@ -162,9 +198,9 @@ func (v violations) checkTimers(key *keyHistory, steps []committedStep) {
 			delay := setter.Command.TimerDelay
 			if setter.Nonce != step.Command.ID {
 				v.addViolation(promiseTimerOnce, key, "step %+v ran for a timer that had fired, moved or been cancelled", step)
-			} else if step.PartitionTime-setter.PartitionTime < delay.Microseconds() ||
+			} else if step.measureTimeSince(setter) < delay ||
 				step.Time-operationStarts[setter.Command.ID] < delay-clockTolerance {
-				v.addViolation(promiseTimerNotEarly, key, "step %+v ran early for the timer of %+v", step, setter)
+				v.addViolation(step.selectTimePromise(setter, promiseTimerNotEarly), key, "step %+v ran early for the timer of %+v", step, setter)
 			}
 			delete(setters, name)
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -54,6 +55,7 @@ var combinedRuns = []combinedRun{
 	{name: "DamageOn5Nodes", nodeCount: 5, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2, dropsTables: true},
 	{name: "DamageOnEveryNode", nodeCount: 3, scenarios: blockDamageScenarios, scenariosPerRound: 3, damagedNodeCount: 3},
 	{name: "Clocks", nodeCount: 5, scenarios: clockScenarios, scenariosPerRound: 3, dropsTables: true},
+	{name: "FastClocksAtReboot", nodeCount: 5, scenarios: fastRebootScenarios, scenariosPerRound: 2, dropsTables: true},
 	{name: "Zones", nodeCount: 6, scenarios: zoneScenarios, scenariosPerRound: 4, hasZones: true, dropsTables: true},
 	{name: "AutomaticSplits", nodeCount: 5, scenarios: lifecycleScenarios, scenariosPerRound: 4, splitsAutomatically: true},
 	{name: "RecoveriesOn3Nodes", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1, undoesCommits: true},
@@ -137,6 +139,13 @@ func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
 	}
 	if run.exceedsMemory {
 		f.requireStorageWork()
+	}
+	if len(f.load.record.FastClocks) > 0 && *scenarioPattern == "" {
+		var violation error
+		if count := len(f.fastRebootViolations); count > 0 {
+			violation = fmt.Errorf("%d violations of %q, such as %s", count, promiseFastReboot, f.fastRebootViolations[0])
+		}
+		knownbug.ExpectFailure(t, violation)
 	}
 }
 

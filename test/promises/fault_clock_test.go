@@ -6,6 +6,9 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
+// clockReportDelay exceeds the life of a sample of the wrong clocks.
+const clockReportDelay = 6 * time.Second
+
 var clockScenarios = []scenario{
 	{"step of most clocks", func(f *fixture) { f.stepMostClocks(f.chooseClockOffset(), f.interruptRecovery) }},
 	{"step of most clocks and manager rebuild", func(f *fixture) { f.stepMostClocks(f.chooseClockOffset(), f.eraseManager) }},
@@ -14,8 +17,33 @@ var clockScenarios = []scenario{
 	}},
 	// Without a reboot, an error that could be an outage changes nothing either.
 	{"step of most clocks and restart", func(f *fixture) { f.stepMostClocks(time.Hour, func() { f.Restart(f.listServers()...) }) }},
-	{"cold start with wrong clocks", (*fixture).startWithWrongClocks},
+	{"cold start with wrong clocks", func(f *fixture) { f.startWithWrongClocks(f.chooseClockOffset()) }},
 	{"cold start with unsynchronized clocks", (*fixture).startWithUnsynchronizedClocks},
+}
+
+// fastClockOffset is an error that an outage within --max-outage explains.
+const fastClockOffset = time.Hour
+
+// fastRebootScenarios reboot most machines while their clocks are ahead by fastClockOffset, and count as synchronized.
+var fastRebootScenarios = []scenario{
+	{"cold start with fast clocks", func(f *fixture) { f.runWithFastClocks(func() { f.startWithWrongClocks(fastClockOffset) }) }},
+	{"step of most clocks and power loss", func(f *fixture) {
+		f.runWithFastClocks(func() { f.stepMostClocks(fastClockOffset, f.interruptRecovery) })
+	}},
+}
+
+// runWithFastClocks accepts the step back that follows injectFaults, instead of waiting for the step delay.
+func (f *fixture) runWithFastClocks(injectFaults func()) {
+	start := readMonotonicClock()
+	injectFaults()
+	time.Sleep(clockReportDelay)
+	if step := f.GetStatus().PendingClockStepSeconds; step != 0 {
+		f.Logf("a step of %.1f s is pending", step)
+		f.runCommand("cluster", "accept-time", "--yes")
+	}
+	time.Sleep(clockReportDelay)
+	f.requireProgress()
+	f.load.record.FastClocks = append(f.load.record.FastClocks, interval{start, readMonotonicClock()})
 }
 
 // chooseClockOffset returns an error that no outage within --max-outage explains.
@@ -45,7 +73,7 @@ func (f *fixture) stepMostClocks(offset time.Duration, injectFaults func()) {
 	f.correctClocks()
 }
 
-func (f *fixture) startWithWrongClocks() {
+func (f *fixture) startWithWrongClocks(offset time.Duration) {
 	f.faults.CutPowerWithRandomLoss(f.listServers()...)
 	if f.Random.IntN(3) == 0 {
 		for _, member := range f.ListManagers() {
@@ -53,7 +81,7 @@ func (f *fixture) startWithWrongClocks() {
 		}
 	}
 	f.hasCutPower = true
-	f.StartWithClockOffset(f.chooseClockOffset(), f.chooseMostServers()...)
+	f.StartWithClockOffset(offset, f.chooseMostServers()...)
 	f.StartProcesses(f.listServers()...)
 	f.waitUnderLoad()
 	f.interruptRecovery()
@@ -63,8 +91,6 @@ func (f *fixture) startWithWrongClocks() {
 // startWithUnsynchronizedClocks gives most clocks an error that could be an outage. The harness has no NTP, so the
 // operator ends the wait after the correction.
 func (f *fixture) startWithUnsynchronizedClocks() {
-	// reportDelay exceeds the life of a sample of the wrong clocks.
-	const reportDelay = 6 * time.Second
 	f.faults.CutPowerWithRandomLoss(f.listServers()...)
 	f.RebootWithUptime(2*time.Second, f.listServers()...)
 	f.StartWithClockOffset(time.Hour, f.chooseMostServers()...)
@@ -74,7 +100,7 @@ func (f *fixture) startWithUnsynchronizedClocks() {
 	for _, server := range f.listServers() {
 		f.SetClockOffset(server, 0)
 	}
-	time.Sleep(reportDelay)
+	time.Sleep(clockReportDelay)
 	f.runCommand("cluster", "accept-time", "--yes")
 	f.requireProgress()
 }

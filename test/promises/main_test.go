@@ -76,6 +76,8 @@ type fixture struct {
 	backupURL string
 	// hasCutPower is set when interruptRecovery reboots machines.
 	hasCutPower bool
+	// fastRebootViolations has those of promiseFastReboot, which only the fastRebootScenarios can cause.
+	fastRebootViolations []string
 	// splitsUnderFaults adds splits to each round. feedOffset is the length of the feed events that have been read.
 	splitsUnderFaults bool
 	feedOffset        int64
@@ -275,6 +277,8 @@ func (f *fixture) finishRound() {
 		f.readEveryVoter()
 	}
 	found, maxRecoveryTime := checkRecord(recorded)
+	f.fastRebootViolations = append(f.fastRebootViolations, found[promiseFastReboot]...)
+	delete(found, promiseFastReboot)
 	for violated, descriptions := range found {
 		f.t.Errorf("%d violations of %q:\n%s", len(descriptions), violated, strings.Join(descriptions[:min(len(descriptions), maxReportedCount)], "\n"))
 	}

@@ -184,6 +184,8 @@ type roundRecord struct {
 	HistoryReads []*historyRead
 	// Pauses last from the end of a command that pauses the workflows until the start of the next that resumes them.
 	Pauses []interval
+	// FastClocks last from before most clocks are ahead by fastClockOffset until the cluster has accepted their correction.
+	FastClocks []interval
 }
 
 // rollback is the interval whose commits a restore or a forced recovery may have undone.
