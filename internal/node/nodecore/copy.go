@@ -125,11 +125,12 @@ func (p *copyPacer) reserveWithPause(now time.Duration, direction transfer.CopyD
 	}
 	reservedUntil := &p.reservedUntil[direction]
 	*reservedUntil = max(*reservedUntil, now-copyRatePeriod) + time.Duration(float64(byteCount)/rate*float64(time.Second))
-	*reservedUntil = max(*reservedUntil, pauseEnd)
+	// The pause reserves nothing, or a backup would wait for that of a copy.
+	endTime := max(*reservedUntil, pauseEnd)
 	p.periodBytes[direction] += byteCount
-	p.hasDelayed = p.hasDelayed || *reservedUntil > now && !isCapped
+	p.hasDelayed = p.hasDelayed || endTime > now && !isCapped
 	p.hasExceededFloor = p.hasExceededFloor || p.rate > negligibleRate
-	return max(*reservedUntil-now, 0)
+	return max(endTime-now, 0)
 }
 
 // measureSlowPercents ends a period. It returns the percentages of the requests that are slow, and that take distressLatency,

@@ -136,6 +136,21 @@ func TestBackupOnSheddingNodeKeepsMinimumRate(t *testing.T) {
 	requireRate(t, float64(byteCount)/duration.Seconds(), 0.95*minCopyRate, 1.05*minCopyRate)
 }
 
+func TestBackupTakesNoPauseOfConcurrentCopy(t *testing.T) {
+	const chunkBytes, duration = 1 << 20, maxSheddingPause / 2
+	n, byteCount := newPacedNode(1<<30), 0
+	for end, copyTime := n.now+duration, n.now; n.now < end; byteCount += chunkBytes {
+		if n.pacer.recordShedding(n.now); n.now >= copyTime {
+			delay := n.pacer.reserveBandwidth(n.now, transfer.CopySent, chunkBytes)
+			if copyTime = n.now + delay; delay < sheddingPause {
+				t.Fatalf("the copy has the delay %v, expected at least %v", delay, sheddingPause)
+			}
+		}
+		n.now += n.pacer.reserveForBackup(n.now, chunkBytes)
+	}
+	requireRate(t, float64(byteCount)/duration.Seconds(), 0.9*minCopyRate, minCopyRate)
+}
+
 func TestBucketStartIsLowestLatencyOfBucket(t *testing.T) {
 	for bucket := 1; bucket < latencyBucketCount; bucket++ {
 		if start := getBucketStart(bucket); findLatencyBucket(start) != bucket || findLatencyBucket(start-1) != bucket-1 {
