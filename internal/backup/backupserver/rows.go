@@ -18,17 +18,32 @@ func splitKind(key []byte) (kind keys.Kind, suffix []byte) {
 	return keys.Kind(key[length-1]), key[length:]
 }
 
-// isBackedUp leaves out the records of backups and of the change feed, and those of sessions, whose retries never reach
-// another table.
-func isBackedUp(key []byte) bool {
-	switch kind, suffix := splitKind(key); kind {
+// isOmittedKind is true for the records of backups and of the change feed, and for those of sessions, whose retries never
+// reach another table.
+func isOmittedKind(kind keys.Kind) bool {
+	switch kind {
 	case keys.KindSession, keys.KindSessionBounds, keys.KindBackupControl, keys.KindRestoreProgress, keys.KindChange, keys.KindFeedState:
-		return false
-	case record.KindSchedule:
-		return !bytes.Equal(suffix, []byte{byte(record.MarkerOfFeed)})
+		return true
 	default:
-		return !record.IsCutMark(kind)
+		return record.IsCutMark(kind)
 	}
+}
+
+func isBackedUp(key []byte) bool {
+	kind, suffix := splitKind(key)
+	return !isOmittedKind(kind) && (kind != record.KindSchedule || !bytes.Equal(suffix, []byte{byte(record.MarkerOfFeed)}))
+}
+
+// skipOmittedKind returns the first key of unread that may be backed up. A subscription's backlog can be far larger than its
+// partition, and grow faster than a backup reads.
+func skipOmittedKind(unread keys.Range) []byte {
+	if kind, _ := splitKind(unread.Start); !isOmittedKind(kind) {
+		return unread.Start
+	}
+	if end := keys.MakePrefixEnd(unread.Start[:keys.MeasurePrefix(unread.Start)]); bytes.Compare(end, unread.End) < 0 {
+		return end
+	}
+	return unread.End
 }
 
 // isMutationBackedUp keeps every range deletion that reaches beyond one kind of record.

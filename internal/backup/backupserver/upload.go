@@ -261,6 +261,7 @@ func (u *upload) uploadChunk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	end = skipOmittedKind(keys.Range{Start: end, End: keyRange.End})
 	builder.passStoredRows(end, true)
 	if err := u.appendObject(ctx, objects, builder.patch, 0); err != nil {
 		return err

@@ -3,12 +3,14 @@ package backup_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
 )
 
 // Each term ends during its first upload, so no task and no round is completed before the base is.
@@ -36,6 +38,41 @@ func TestBackupKeepsUploadsOfEndedTerms(t *testing.T) {
 	if count := termCount.Load(); count < 4 || count > maxTermCount {
 		t.Fatalf("a backup of about 5 chunks has uploaded %d, expected 4 to %d", count, maxTermCount)
 	}
+	c.requireRestoredItems(url, "restored", items)
+}
+
+// A backup leaves the change feed out. If it read the backlog, a backlog that grows at the backup's rate would stop it.
+func TestBackupSkipsBacklogOfSubscription(t *testing.T) {
+	t.Parallel()
+	const backlogMiB = 48
+	c, items := startCluster(t, 1, 3, "--memory", "64MiB"), make(itemSet, 4)
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	c.requireSuccess("subscription", "create", "search", "--table", "orders")
+	orders, url := c.newTableClient("orders"), openDirectory(t).url
+	for range backlogMiB {
+		items.changeItems(t, orders, 1, (1<<20)/len(items))
+	}
+	sumReadMiB := func() (sum int) {
+		for _, node := range c.ListNodes() {
+			var byteCount int
+			counters, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.GetPID()))
+			harness.RequireFeature(t, "I/O accounting", err)
+			if _, err := fmt.Sscanf(string(counters), "rchar: %d", &byteCount); err != nil {
+				t.Fatal(err)
+			}
+			sum += byteCount >> 20
+		}
+		return sum
+	}
+	// Merges read too, so this repeats the backup until they have ended.
+	c.WaitUntil(timeout, "a full backup skips the backlog", func() error {
+		earlierMiB := sumReadMiB()
+		c.createBackup(url, "--table", "orders", "--full")
+		if readMiB := sumReadMiB() - earlierMiB; readMiB > backlogMiB/2 {
+			return fmt.Errorf("the nodes have read %d MiB for 1 MiB of items and a backlog of %d MiB", readMiB, backlogMiB)
+		}
+		return nil
+	})
 	c.requireRestoredItems(url, "restored", items)
 }
 
