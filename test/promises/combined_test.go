@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -55,7 +54,6 @@ var combinedRuns = []combinedRun{
 	{name: "DamageOn5Nodes", nodeCount: 5, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2, dropsTables: true},
 	{name: "DamageOnEveryNode", nodeCount: 3, scenarios: blockDamageScenarios, scenariosPerRound: 3, damagedNodeCount: 3},
 	{name: "Clocks", nodeCount: 5, scenarios: clockScenarios, scenariosPerRound: 3, dropsTables: true},
-	{name: "FastClocksAtReboot", nodeCount: 5, scenarios: fastRebootScenarios, scenariosPerRound: 2, dropsTables: true},
 	{name: "Zones", nodeCount: 6, scenarios: zoneScenarios, scenariosPerRound: 4, hasZones: true, dropsTables: true},
 	{name: "AutomaticSplits", nodeCount: 5, scenarios: lifecycleScenarios, scenariosPerRound: 4, splitsAutomatically: true},
 	{name: "RecoveriesOn3Nodes", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1, undoesCommits: true},
@@ -77,25 +75,7 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 	t.Parallel()
 	pattern := regexp.MustCompile(*scenarioPattern)
 	for _, run := range combinedRuns {
-		var scenarios []scenario
-		for _, current := range run.scenarios {
-			if pattern.MatchString(current.name) {
-				scenarios = append(scenarios, scenario{current.name, func(f *fixture) {
-					if run.undoesCommits {
-						f.splitKeyPartition(f.load, f.Random, nil)
-					}
-					f.waitUnderLoad()
-					current.run(f)
-					if run.exceedsMemory {
-						f.requireNoDamage()
-					} else if run.lifecycle != noLifecycle {
-						f.sampleStorageMetrics()
-					}
-					f.finishRepairs()
-					f.requireEveryClient()
-				}})
-			}
-		}
+		scenarios := run.listScenarios(pattern)
 		if len(scenarios) == 0 {
 			continue
 		}
@@ -106,7 +86,30 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 	}
 }
 
-func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
+// listScenarios returns those whose names match pattern, each followed by the checks of its recovery.
+func (run *combinedRun) listScenarios(pattern *regexp.Regexp) (scenarios []scenario) {
+	for _, current := range run.scenarios {
+		if pattern.MatchString(current.name) {
+			scenarios = append(scenarios, scenario{current.name, func(f *fixture) {
+				if run.undoesCommits {
+					f.splitKeyPartition(f.load, f.Random, nil)
+				}
+				f.waitUnderLoad()
+				current.run(f)
+				if run.exceedsMemory {
+					f.requireNoDamage()
+				} else if run.lifecycle != noLifecycle {
+					f.sampleStorageMetrics()
+				}
+				f.finishRepairs()
+				f.requireEveryClient()
+			}})
+		}
+	}
+	return scenarios
+}
+
+func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) *fixture {
 	runSeed := cmp.Or(*seed, rand.Uint64())
 	t.Logf("seed %d", runSeed)
 	nodeFlags := []string{"--memory", "96MiB"}
@@ -140,13 +143,7 @@ func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
 	if run.exceedsMemory {
 		f.requireStorageWork()
 	}
-	if len(f.load.record.FastClocks) > 0 && *scenarioPattern == "" {
-		var violation error
-		if count := len(f.fastRebootViolations); count > 0 {
-			violation = fmt.Errorf("%d violations of %q, such as %s", count, promiseFastReboot, f.fastRebootViolations[0])
-		}
-		knownbug.ExpectFailure(t, violation)
-	}
+	return f
 }
 
 // requireEveryClient requires that no client has kept state that makes it fail on a healthy cluster.

@@ -1,8 +1,12 @@
 package promises
 
 import (
+	"fmt"
+	"regexp"
+	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -30,6 +34,20 @@ var fastRebootScenarios = []scenario{
 	{"step of most clocks and power loss", func(f *fixture) {
 		f.runWithFastClocks(func() { f.stepMostClocks(fastClockOffset, f.interruptRecovery) })
 	}},
+}
+
+// TestFastClocksAtRebootMoveNoTime is expected to fail in promiseFastReboot. It requires every other promise.
+func TestFastClocksAtRebootMoveNoTime(t *testing.T) {
+	if *duration == 0 {
+		t.Skip("this test requires -promises.duration")
+	}
+	t.Parallel()
+	run := combinedRun{nodeCount: 5, scenarios: fastRebootScenarios, scenariosPerRound: 2, dropsTables: true}
+	var violation error
+	if found := run.checkScenarios(t, run.listScenarios(regexp.MustCompile(""))).fastRebootViolations; len(found) > 0 {
+		violation = fmt.Errorf("%d violations of %q, such as %s", len(found), promiseFastReboot, found[0])
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // runWithFastClocks accepts the step back that follows injectFaults, instead of waiting for the step delay.
