@@ -77,9 +77,12 @@ func (s *timerSet) promoteUpcoming() {
 	}
 }
 
-// mayBeOvertaken reports whether a call or a message waits while a timer may be due that the schedule has not reached.
+// mayBeOvertaken reports whether a call, a message or a later timer waits while a timer may be due that the schedule has not
+// reached. After a failover, the schedule can visit a later entry first.
 func (s *timerSet) mayBeOvertaken() bool {
-	return s.workflow.Control.TimerCount > 0 && s.hasCallOrMessage() && s.nextTime <= s.workflow.Partition.GetTimerTime()
+	timerCount := s.workflow.Control.TimerCount
+	return timerCount > 0 && s.hasCallOrMessage() && s.nextTime <= s.workflow.Partition.GetTimerTime() ||
+		timerCount > 1 && len(s.due) > 0 && s.nextTime < s.due[0].Time
 }
 
 func (s *timerSet) readTimers() (isLoaded bool) {

@@ -60,6 +60,19 @@ func TestCallFollowsDueTimerOfUnloadedWorkflow(t *testing.T) {
 	}
 }
 
+// A new timer creates the queue of its type before the search for the stored entries has reached that.
+func TestTimerThatScheduleVisitsFirstOvertakesNoEarlierOne(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	later := f.makeTimer("later", 2*time.Second)
+	f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("earlier", time.Second), later}})
+	f.failOver(true)
+	f.primary.Time += clustertime.ConvertDuration(time.Minute)
+	f.primary.SetCold(false)
+	f.getState().Instances.WakeInstance(record.Key{Type: testType, ID: "a"}, record.Timer{Time: id.Time(later.DueTime), Name: "later"})
+	testutil.RequireValue(t, "the first step", string(f.takeTask().Input), "earlier")
+}
+
 func TestCallFollowsTimerThatStepBackHasMoved(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
