@@ -18,7 +18,7 @@ It does not wait if it inherits no stored change.
 
 **What remains.** A worker can be paused between the check and the handler. No check closes that, because the pause can follow any check, and a purge that waited for the answer of a lost worker would wait for ever. Earlier SDKs ignore the deadline.
 
-**Cost.** A partition's feed waits for up to 30.5 s at a purge that follows a failover, a move or a split while changes are unacknowledged. If the primary changes more often than that, the purge waits until one stays.
+**Cost.** A partition's feed waits for up to 30.5 s at a purge that follows a failover, a move or a split while changes are unacknowledged.
 After a lost consumer it waits for up to 5 s, or 30 s if the lost delivery was a retry. A new primary reads one more row before its first delivery. `TestPurgeHidesAndErasesChanges` expects the longer wait.
 
 **Tests.** `TestPurgeWaitsForDeadlineOfAbandonedDeliveryOfChanges`, `TestCancelledOrExpiredWorkDoesNotStart`, `TestPurgeWaitsForRetryOfEarlierPrimary`, `TestDeadlineOfChangesCountsFromStartOfConfirmation` and

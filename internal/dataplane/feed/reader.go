@@ -147,12 +147,14 @@ func (r *reader) advanceCursor(version uint64, delay time.Duration) {
 	r.scheduleAttempt(delay)
 }
 
-// computePurgeDelay returns a positive duration if change is a purge that must wait for that long.
-func (r *reader) computePurgeDelay(change *keelsonv1.Change) time.Duration {
+// computePurgeDelay returns a positive duration if change is a purge that must wait for that long. A delivery of a change that it
+// hides was confirmed before the purge's age, so no further change of the primary prolongs the wait.
+func (r *reader) computePurgeDelay(change *keelsonv1.Change, age id.Time) time.Duration {
 	if !change.Purged || change.Version > r.uncertainVersion {
 		return 0
 	}
-	return r.earliestPurgeTime - r.feed.jobs.GetTime()
+	elapsed := time.Duration(r.feed.records.GetAge()-age) * time.Microsecond
+	return min(r.earliestPurgeTime-r.feed.jobs.GetTime(), maxStartDelay-elapsed)
 }
 
 // selection holds the changes that follow a cursor.
@@ -183,7 +185,7 @@ func (r *reader) selectChanges(committedVersion uint64, changeLimit int) (select
 				encoded = bytes.Clone(encoded)
 			}
 			if change := decodeChange(encoded); !f.purges.hidesChange(change) {
-				if len(selected.changes) > 0 && r.computePurgeDelay(change) > 0 {
+				if len(selected.changes) > 0 && r.computePurgeDelay(change, header.age) > 0 {
 					selected.endVersion = version - 1
 					return false
 				}
@@ -323,7 +325,7 @@ func (a *attempt) prepareDelivery() {
 	if !isUsable {
 		return
 	}
-	if delay := r.computePurgeDelay(selected.changes[0]); delay > 0 {
+	if delay := r.computePurgeDelay(selected.changes[0], selected.firstAge); delay > 0 {
 		r.advanceCursor(r.cursor, delay)
 	} else {
 		a.sendDelivery(member, selected)

@@ -308,6 +308,20 @@ func TestPurgeWaitsForRetryOfEarlierPrimary(t *testing.T) {
 	f.expectChanges("x=purged")
 }
 
+func TestChangesOfPrimaryRestartNoWaitOfPurge(t *testing.T) {
+	f := newFeedFixture(t)
+	f.addConsumer()
+	f.putValues("x=secret")
+	f.takeDelivery()
+	f.purgeKey("x")
+	for range 2 {
+		f.startTerm(true)
+		testutil.RequireValue(t, "the deliveries during the wait", len(f.deliveries), 0)
+		f.advanceTime(feed.DeliveryTimeout/2 + time.Second)
+	}
+	f.expectChanges("x=purged")
+}
+
 func TestPurgeDoesNotWaitAfterFailoverWithoutBacklog(t *testing.T) {
 	f := newFeedFixture(t)
 	f.addConsumer()
