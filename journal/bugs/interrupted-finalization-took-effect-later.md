@@ -18,7 +18,14 @@ A separate record of the intent, which the next leader would complete, would nee
 
 An independent test of this fix found a window of up to 2.5 s. A new leader kept the call until it had heard from every running node, and answered the status meanwhile. The call now fails at once with `unavailable`,
 which the client repeats while it runs. The test found a second window: a status that was made between the proposal and its commit was sent after that commit, with the old version. It now fails with `unavailable` too.
-`TestFinalizationDoesNotFollowStatusWithOldVersion` has both cases. A request that reaches the leader with the status or after it can still take effect.
+`TestFinalizationDoesNotFollowStatusWithOldVersion` has both cases.
 
 An unrelated change shifted the simulator's random numbers, and that test then found a third window, in 4 of 101 seeds. A member attempted the call only at the end of its batch of events, but answered a later status of the same batch at once.
 It now attempts the waiting calls before it makes a status. All 101 seeds pass.
+
+## A call in a paused node
+
+A third independent test paused the node that had the call, interrupted the command, read the status and began the rollback. The node resumed and forwarded the call. Five of six servers then refused to start.
+
+Each status below the newest version now has a new random token. The command reads one and sends it with its call, which has no effect unless that status is the leader's latest. It tries again if another client's status came between.
+A bound on the call's age would have made the operator wait before a rollback. A call without a token, as from an earlier command or a script, is not protected. `TestFinalizationNeedsTokenOfLatestStatus` checks it.

@@ -15,12 +15,15 @@ const maxNamedServerCount = 10
 // finalizeUpgrade commits the newest version, once every running server and a quorum of each partition support it. Each
 // member then stores it in its directory, and every message spreads it. A server that is down is refused later if it runs an
 // earlier release.
-func (m *Member) finalizeUpgrade() (adminResult, error) {
+func (m *Member) finalizeUpgrade(token uint64) (adminResult, error) {
 	const version = id.NewestClusterVersion
 	if m.state.GetClusterVersion() >= version {
 		return m.confirmFinalization(version)
 	}
 	if m.consensus.GetClusterVersion() < version && !m.term.hasProposedVersion {
+		if token != 0 && token != m.term.finalizationToken {
+			return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: uint32(m.state.GetClusterVersion()), IsTokenOutdated: true}, nil
+		}
 		names, isKnown := m.term.leader.ListNodesBelow(version)
 		if !isKnown {
 			// The client repeats the call. One that waited here could outlast its caller, and follow a status with the old version.

@@ -51,6 +51,8 @@ type leadership struct {
 	paddedUntil map[id.Node]time.Duration
 	// hasProposedVersion is true once the term has proposed the finalization of an upgrade.
 	hasProposedVersion bool
+	// finalizationToken is that of the term's latest status, or 0.
+	finalizationToken uint64
 }
 
 func (m *Member) startLeading(number uint64) {

@@ -104,6 +104,30 @@ func TestFinalizationDoesNotFollowStatusWithOldVersion(t *testing.T) {
 	}
 }
 
+func TestFinalizationNeedsTokenOfLatestStatus(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion5 }, func(s *script) {
+		s.runFor(3 * time.Second)
+		// finalizeAfterStatuses sends the token of the first of statusCount statuses.
+		finalizeAfterStatuses := func(statusCount int) {
+			var tokens []uint64
+			s.repeatUntil("the statuses arrive", func() {
+				s.operator.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) {
+					status := &keelsonv1.GetStatusResponse{}
+					mustSucceed(status.UnmarshalVT(body))
+					if tokens = append(tokens, status.FinalizationToken); len(tokens) == statusCount {
+						s.operator.callAdmin("FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{FinalizationToken: tokens[0]}, nil)
+					}
+				})
+			}, func() bool { return len(tokens) >= statusCount })
+			s.runFor(5 * time.Second)
+		}
+		finalizeAfterStatuses(2)
+		s.requireClusterVersion(id.ClusterVersion5)
+		finalizeAfterStatuses(1)
+		s.requireClusterVersion(id.NewestClusterVersion)
+	})
+}
+
 // The two voters would commit without the witness, beside a clone of either.
 func TestFinalizationSucceedsOnlyOnceEachQuorumHasIt(t *testing.T) {
 	for name, cutDuration := range map[string]time.Duration{"just cut off": 0, "declared down": 3 * time.Second} {

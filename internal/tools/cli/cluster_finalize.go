@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -18,11 +20,25 @@ func newFinalizeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm("This starts to write the new formats. No earlier release can be installed afterwards."); err != nil {
 			return err
 		}
-		response, err := invokeMethod(s, s.admin.FinalizeUpgrade, &keelsonv1.FinalizeUpgradeRequest{})
+		response, err := invokeMethod(s, s.finalizeUpgrade, &keelsonv1.GetStatusRequest{})
 		if err != nil {
 			return err
 		}
 		return s.printResult(response, "The cluster has version %d", response.ClusterVersion)
 	})
 	return command
+}
+
+// finalizeUpgrade takes a new token whenever the status of another client has replaced its own.
+func (s *commandSession) finalizeUpgrade(ctx context.Context, request *keelsonv1.GetStatusRequest) (*keelsonv1.FinalizeUpgradeResponse, error) {
+	for {
+		status, err := s.admin.GetStatus(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		response, err := s.admin.FinalizeUpgrade(ctx, &keelsonv1.FinalizeUpgradeRequest{FinalizationToken: status.FinalizationToken})
+		if !response.GetIsTokenOutdated() {
+			return response, err
+		}
+	}
 }

@@ -164,6 +164,8 @@ type GetStatusResponse struct {
 	NodeFailuresTotal uint64 `protobuf:"varint,22,opt,name=node_failures_total,json=nodeFailuresTotal,proto3" json:"node_failures_total,omitempty"`
 	// The version of the formats that the cluster writes. FinalizeUpgrade raises it.
 	ClusterVersion uint32 `protobuf:"varint,23,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// For FinalizeUpgradeRequest. It is 0 if the upgrade is finalized.
+	FinalizationToken uint64 `protobuf:"fixed64,24,opt,name=finalization_token,json=finalizationToken,proto3" json:"finalization_token,omitempty"`
 	// The manager members are empty, and no node of an existing cluster has contacted them. See InitCluster.
 	InitRequired bool `protobuf:"varint,30,opt,name=init_required,json=initRequired,proto3" json:"init_required,omitempty"`
 	// A manager rebuild waits for nodes, and has reconfigured nothing yet. The warnings say why. See ContinueRebuild.
@@ -389,6 +391,13 @@ func (x *GetStatusResponse) GetNodeFailuresTotal() uint64 {
 func (x *GetStatusResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFinalizationToken() uint64 {
+	if x != nil {
+		return x.FinalizationToken
 	}
 	return 0
 }
@@ -2508,9 +2517,12 @@ func (x *AcceptTimeResponse) GetStepSeconds() float64 {
 }
 
 type FinalizeUpgradeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the call has no effect unless the latest status has this token. A delayed call then cannot follow a status that
+	// has permitted a rollback.
+	FinalizationToken uint64 `protobuf:"fixed64,1,opt,name=finalization_token,json=finalizationToken,proto3" json:"finalization_token,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FinalizeUpgradeRequest) Reset() {
@@ -2543,11 +2555,20 @@ func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
+func (x *FinalizeUpgradeRequest) GetFinalizationToken() uint64 {
+	if x != nil {
+		return x.FinalizationToken
+	}
+	return 0
+}
+
 type FinalizeUpgradeResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A later status has replaced the token, so the call had no effect.
+	IsTokenOutdated bool   `protobuf:"varint,2,opt,name=is_token_outdated,json=isTokenOutdated,proto3" json:"is_token_outdated,omitempty"`
+	ClusterVersion  uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FinalizeUpgradeResponse) Reset() {
@@ -2578,6 +2599,13 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FinalizeUpgradeResponse) GetIsTokenOutdated() bool {
+	if x != nil {
+		return x.IsTokenOutdated
+	}
+	return false
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -5139,7 +5167,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1bkeelson/v1/monitoring.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd0\r\n" +
+	"\x10GetStatusRequest\"\xff\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -5171,7 +5199,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\fcopies_total\x18\x14 \x01(\x04R\vcopiesTotal\x124\n" +
 	"\x16seconds_since_failover\x18\x15 \x01(\x01R\x14secondsSinceFailover\x12.\n" +
 	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\x12'\n" +
-	"\x0fcluster_version\x18\x17 \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\x0fcluster_version\x18\x17 \x01(\rR\x0eclusterVersion\x12-\n" +
+	"\x12finalization_token\x18\x18 \x01(\x06R\x11finalizationToken\x12#\n" +
 	"\rinit_required\x18\x1e \x01(\bR\finitRequired\x12'\n" +
 	"\x0frebuild_waiting\x18\x1f \x01(\bR\x0erebuildWaiting\x122\n" +
 	"\x15rebuild_awaited_nodes\x18  \x03(\tR\x13rebuildAwaitedNodes\x12!\n" +
@@ -5330,9 +5359,11 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x11AcceptTimeRequest\x12\x16\n" +
 	"\x06settle\x18\x01 \x01(\bR\x06settle\"7\n" +
 	"\x12AcceptTimeResponse\x12!\n" +
-	"\fstep_seconds\x18\x01 \x01(\x01R\vstepSeconds\"\x18\n" +
-	"\x16FinalizeUpgradeRequest\"B\n" +
-	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\fstep_seconds\x18\x01 \x01(\x01R\vstepSeconds\"G\n" +
+	"\x16FinalizeUpgradeRequest\x12-\n" +
+	"\x12finalization_token\x18\x01 \x01(\x06R\x11finalizationToken\"n\n" +
+	"\x17FinalizeUpgradeResponse\x12*\n" +
+	"\x11is_token_outdated\x18\x02 \x01(\bR\x0fisTokenOutdated\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x85\x01\n" +
 	"\x12PlanUpgradeRequest\x12#\n" +
 	"\rbatch_percent\x18\x01 \x01(\rR\fbatchPercent\x12%\n" +
