@@ -7,3 +7,5 @@
 **Fix.** A primary that has the purge in its log sends no change that it hides. So the wait also ends 30.5 s after the partition's age at the purge, which the change already stores. The age takes no step of the clocks.
 
 **Test.** `TestChangesOfPrimaryRestartNoWaitOfPurge`.
+
+`TestPurgeHidesAndErasesChanges` now counts its wait from the purge instead of the last failover.

@@ -255,8 +255,8 @@ func TestPurgeHidesAndErasesChanges(t *testing.T) {
 		f.advanceTime(feed.MaintenanceInterval)
 		testutil.RequireValue(t, "the rows with a purged value", f.countFeedRows("secret"), 0)
 		f.startTerm(true)
-		// The worker may still start the earlier primary's delivery.
-		testutil.RequireValue(t, "the changes", f.consumeChanges(feed.DeliveryTimeout)["a"], "y=1 y=2")
+		// A worker may start the delivery of an earlier primary for one timeout after the purge.
+		testutil.RequireValue(t, "the changes", f.consumeChanges(feed.DeliveryTimeout - feed.MaintenanceInterval)["a"], "y=1 y=2")
 		f.expectChanges("x=purged x=new")
 		f.advanceTime(3 * time.Minute)
 		testutil.RequireValue(t, "the rows of the feed", f.countFeedRows(""), 0)

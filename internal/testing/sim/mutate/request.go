@@ -28,7 +28,7 @@ var _ = registerMutants([]mutant{
 	{name: "reply-without-schedule-entry", focus: "request", edits: []edit{
 		{activationPath + "request.go", "w.Partition.GetClusterVersion() >= id.ClusterVersion6", "false"},
 		{activationPath + "request.go", "	batch.Put(w.MakeEntry(id.Time(request.Time), name))\n", ""},
-		{activationPath + "timer.go", "s.workflow.Control.TimerCount > 0 && s.hasCallOrMessage()", "false && s.hasCallOrMessage()"},
+		{activationPath + "timer.go", "timerCount > 0 && s.hasCallOrMessage()", "false && s.hasCallOrMessage()"},
 	}},
 	{name: "request-count-not-stored", focus: "request", edits: []edit{
 		{recordPath + "workflow.go", " RequestCount: next.RequestCount,", ""},
