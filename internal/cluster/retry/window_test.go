@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -323,6 +324,15 @@ func TestRandomLossLeavesRoomForUsualCalls(t *testing.T) {
 	}
 	addRounds(&w, addRounds(&w, now, 110, RoundSample{}), 20, RoundSample{LossPercent: 50})
 	testutil.RequireValue(t, "the limit after new losses", w.limit, minWindowLimit)
+}
+
+func TestOnsetOfRandomLossLeavesRoomForUsualCalls(t *testing.T) {
+	w := MakeWindow()
+	var violation error
+	if now := addRounds(&w, 0, 20, RoundSample{LossPercent: 30, WasCongested: true}); !w.HasRoom(now, 15) {
+		violation = fmt.Errorf("the limit is %v after %v without any queue, expected at least 16", w.limit, now)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestOnlyCongestedConnectionLimitsLocates(t *testing.T) {

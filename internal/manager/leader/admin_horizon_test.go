@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -47,6 +48,20 @@ func (c *fakeCluster) requirePaused(expected bool) {
 	c.t.Helper()
 	settings := c.leader.tables.FindTable("").Info.Settings
 	testutil.RequireValue(c.t, "workflows_paused", settings.GetWorkflowsPaused(), expected)
+}
+
+// A paused node forwards the call a minute after its command was interrupted.
+func TestDelayedCallOfInterruptedCommandStartsNoSplit(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	call := c.prepareCall("SplitTable", &keelsonv1.SplitTableRequest{PartitionCount: 2})
+	c.runFor(time.Minute)
+	c.requireAttemptCode(call, wire.Code_CODE_OK)
+	c.runUntilIdle()
+	var violation error
+	if count := len(c.listLeaves("default")); count != 1 {
+		violation = fmt.Errorf("the table has %d partitions, expected 1", count)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestDelayedAttemptRevertsNoLaterChange(t *testing.T) {
