@@ -131,7 +131,7 @@ func (b *balancer) maySparePrimary(source, target *Node, limits bounds) bool {
 // would fall in turn, and the primary would move on.
 func wouldSaturate(source, target *Node) bool {
 	return min(source.PrimaryWeight.GetValue(), target.PrimaryWeight.GetValue()) < 1 &&
-		(!target.HasRoomForPrimary() || target.busySharePerLoad*target.estimateLoad(target.PrimaryCount+1) >= weight.SaturatedShare)
+		(!target.HasRoomForPrimary() || target.EstimateNextBusyShare() >= weight.SaturatedShare)
 }
 
 func (n *Node) getPrimaryLoad() load { return load{n.PrimaryCount, n.PrimaryWeight.GetValue()} }

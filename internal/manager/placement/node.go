@@ -76,6 +76,11 @@ func (n *Node) RecordBusyShare(share float64) {
 	n.busySharePerLoad = share / max(n.estimateLoad(n.PrimaryCount), secondaryLoad)
 }
 
+// EstimateNextBusyShare returns the busy share of n with one more primary.
+func (n *Node) EstimateNextBusyShare() float64 {
+	return n.busySharePerLoad * n.estimateLoad(n.PrimaryCount+1)
+}
+
 // HasRoomForPrimary reports whether n is the primary of less than half of its partitions. The last healthy node of a cell
 // would otherwise get them all.
 func (n *Node) HasRoomForPrimary() bool { return 2*n.PrimaryCount < n.replicaCount }

@@ -40,6 +40,7 @@ func (bl *Balancer) chooseLocalVoter(p *view.Partition) (best *view.Node) {
 		n := bl.nodes.GetNode(m.Node)
 		if p.OrderByPrimaryZone(n, p.CountedPrimary) < 0 && bl.nodes.IsComplete(p, m) && n.Eligible &&
 			!n.IsInFlapBackoff(bl.term.Now) && !n.PrimaryWeight.IsSuspected() &&
+			!n.PrimaryWeight.WouldRelapseAt(bl.term.Now, n.EstimateNextBusyShare()) &&
 			(best == nil || placement.ComparePrimaryLoads(&n.Node, &best.Node) < 0) {
 			best = n
 		}

@@ -114,6 +114,8 @@ type Weight struct {
 	riseTime time.Duration
 	// riseBusyShare and riseCost are the node's signals at riseTime.
 	riseBusyShare, riseCost float64
+	// retryEnd is relapseMemory after the latest rise of a weight that a lack of CPU time had reduced.
+	retryEnd time.Duration
 	// sharedLossEnd is SharedLossDelay after most peers have last lost packets.
 	sharedLossEnd time.Duration
 	// stallMemoryEnd is stallMemory after the node has last been in a severe stall.
@@ -156,6 +158,11 @@ func (w Weight) IsSuspected() bool { return w.evidence > 0 || w.lateDuration >= 
 // HasEndedStall reports whether the node has recently had a severe stall of its syncs, and has none now.
 func (w Weight) HasEndedStall(now time.Duration) bool {
 	return w.severeDuration == 0 && now < w.stallMemoryEnd
+}
+
+// WouldRelapseAt reports whether the node has recently recovered from a lack of CPU time, and has no spare time at busyShare.
+func (w Weight) WouldRelapseAt(now time.Duration, busyShare float64) bool {
+	return now < w.retryEnd && busyShare >= maxRetryBusyShare
 }
 
 // NeedsPeers reports whether the result of Update can depend on its peers.
@@ -243,6 +250,9 @@ func hasSurplus(own Signals, peers []Signals) bool {
 
 func (w *Weight) raiseLevel(now time.Duration, own Signals) {
 	w.riseTime, w.riseBusyShare, w.riseCost = now, own.BusyShare, own.Cost
+	if w.Reason == CPU {
+		w.retryEnd = now + relapseMemory
+	}
 	if w.reduction--; w.reduction == 0 {
 		w.Reason = None
 	}

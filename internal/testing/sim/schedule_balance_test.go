@@ -198,23 +198,55 @@ func TestBriefSlowSyncsMoveNoHotPartition(t *testing.T) {
 	})
 }
 
+func (s *script) assignZones() {
+	for index, n := range s.nodes {
+		n.zone = fmt.Sprint("zone-", index%3)
+		n.restartAfter(time.Millisecond, false)
+	}
+	s.runFor(time.Minute)
+}
+
+func (s *script) setPrimaryZone(zone string) {
+	s.operator.callAdmin("UpdateTable", &keelsonv1.UpdateTableRequest{Settings: &keelsonv1.TableSettings{PrimaryZone: zone}, Fields: []string{"primary_zone"}}, nil)
+}
+
+// With all primaries, the zone's two nodes are outliers. Without a few of them they are as busy as their peers.
+func TestReturnToBusyPrimaryZoneCausesNoRelapse(t *testing.T) {
+	runScriptWith(t, 5, func(p *parameters) { p.partitionCount, p.balanceDelay = 10, time.Second }, func(s *script) {
+		getState[loadModel](s.world).utilization = 0.48
+		s.assignZones()
+		s.setPrimaryZone("zone-0")
+		hasRisen, weights := map[string]bool{}, map[string]float64{}
+		s.runUntil(10*time.Minute, func() bool {
+			for _, n := range s.nodes {
+				weight := 1.0
+				for _, outlier := range s.operator.status.Outliers {
+					if outlier.Node == n.name {
+						weight = outlier.PrimaryWeight
+					}
+				}
+				previous, isKnown := weights[n.name]
+				if hasRisen[n.name] && weight < previous {
+					s.reportViolation("balance: the weight of %s has relapsed from %v to %v", n.name, previous, weight)
+				}
+				weights[n.name], hasRisen[n.name] = weight, hasRisen[n.name] || isKnown && weight > previous
+			}
+			return false
+		})
+	})
+}
+
 // Each partition has one voter in the primary zone, whose weight decides whether the zone prefers it.
 func TestHotPartitionReturnsToPrimaryZoneOnlyWithSpareTime(t *testing.T) {
 	runBalanceScript(t, 0.25, func(s *script, model *loadModel) {
-		for index, n := range s.nodes {
-			n.zone = fmt.Sprint("zone-", index%3)
-			n.restartAfter(time.Millisecond, false)
-		}
-		s.runFor(time.Minute)
+		s.assignZones()
 		hot := s.nodes[1].primaries[0]
 		isHotInZone := func() bool {
 			return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.zone == "zone-0" && slices.Contains(n.primaries, hot) })
 		}
 		model.demandFactors[hot.GetIndex()] = 60
 		s.runFor(time.Minute)
-		s.operator.callAdmin("UpdateTable", &keelsonv1.UpdateTableRequest{
-			Settings: &keelsonv1.TableSettings{PrimaryZone: "zone-0"}, Fields: []string{"primary_zone"},
-		}, nil)
+		s.setPrimaryZone("zone-0")
 		if s.runUntil(time.Minute, isHotInZone) {
 			s.reportViolation("balance: the hot partition %v has moved to a node that it saturates", hot)
 		}

@@ -38,6 +38,9 @@ var _ = registerMutants([]mutant{
 	{name: "hot-partition-saturates-primary-zone", test: "TestHotPartitionReturnsToPrimaryZoneOnlyWithSpareTime", edits: []edit{
 		{"manager/scheduler/primary_zone.go", ">= weight.SaturatedShare", ">= 9*weight.SaturatedShare"},
 	}},
+	{name: "primary-zone-causes-relapse", test: "TestReturnToBusyPrimaryZoneCausesNoRelapse", edits: []edit{
+		{"manager/weight/weight.go", "return now < w.retryEnd &&", "return false &&"},
+	}},
 	{name: "upgrade-ignores-cells", test: "TestUpgradeFillsItsLastBatches", testPackage: "manager/leader", edits: []edit{
 		{"manager/admin/upgrade_plan.go", "counts[peer.ID]++", "counts[peer.ID] = 0"},
 	}},
