@@ -59,7 +59,7 @@ var _ = registerMutants([]mutant{
 	{name: "rebuild-deletes-uncompared-parent", test: "TestLostWriteIsKeptAfterSplitsAndRebuild", edits: []edit{{
 		"manager/split/parent.go", "if !replica.LacksSplit() || ", "if true || ",
 	}}},
-	{name: "abandoned-parent-serves", test: "TestRebuildDeposesAbandonedPrimaryOfSplitPartition", edits: []edit{{
+	{name: "abandoned-parent-serves", test: "TestAbandonedPrimaryOfSplitPartitionIsDeposedAfterRebuild", edits: []edit{{
 		"manager/split/parent.go", "if replica.LacksSplit() && ", "if false && ",
 	}}},
 	{name: "ancestor-is-no-source", test: "TestForcedRecoveryFromVoterThatWasReplacedBeforeSplit", edits: []edit{{
