@@ -8,6 +8,6 @@
 
 **The first fix** gave up a quarter for a minute. An independent test had 190 residents in 256 threads: all other threads exited, and nothing restarted them. One thread now waits for the limit's end.
 
-**What remains.** Without a limit of the system, a worker still takes one thread for each handler that blocks. One had 26,389. If residents leave fewer than 12 threads, the handlers run only a few messages every 10 s.
+**What remains.** If residents leave fewer than 12 threads, the handlers run only a few messages every 10 s.
 
 **Tests.** `test_backlog_at_thread_limit_leaves_threads_for_streams` and `test_jobs_run_beside_residents_that_hold_most_threads`.

@@ -15,10 +15,27 @@ Three nodes and the consumer shared three cores with other runs. Each figure is 
 | Python's call | One round | Before | After |
 |---|---|---|---|
 | Computes for 30 ms | 21 s | a lag of 89 s | 51 s |
+| Holds a lock for 30 ms | 16 s | 85 s | 67 s, and 83 s on starved cores. Python's lock is unfair, so some calls wait for it twice and time out |
 | Holds a lock for 80 ms | 41 s | 336 s after 360 s, and rising | at most 160 s, then 91 to 118 s |
+
+Afterwards, with calls of 30 ms, Go reached 32 s and TypeScript 44 s. Go with a lock for 80 ms reached 133 s, and then stayed near 93 s.
 
 **Wrong guess.** That the SDK's rule for late tasks starved some deliveries. The run with the computing handler had no timeout.
 
 **Cost.** If a consumer's time is proportional to its changes, it stops at its cancellation, and it gets k times what it can handle, each success is followed by log2(k) further timeouts (computed).
 
-**Tests.** `TestStartMissedOnWorkerClockKeepsSizeOfDeliveries` and `TestConsumerWithLongQueueHasBoundedLag`.
+**Tests.** `TestStartMissedOnWorkerClockKeepsSizeOfDeliveries`, `TestConsumerWithLongQueueHasBoundedLag` and `TestQueueInHandlersLeavesBoundedLag`.
+
+## What is left
+
+If a round takes over 30 s and the queue drops cancelled deliveries, as the SDK's does for handlers that compute, some partitions fall behind without bound: 224 s after 225 s in TypeScript, at 80 ms a call.
+The partitions that succeed keep the queue just below the timeout, and their shards see no timeout, so they get no window. The others keep timing out, and halve their batches.
+
+| Tried in a model of 120 partitions, with rounds of 60 s | Lag after 24 minutes |
+|---|---|
+| A random backoff of up to 10 s after timeouts, and a window that halves at most once in a timeout | 24 minutes. The backoff alone also failed on real processes |
+| Also no smaller batch after a timeout | 18 minutes |
+| Also no rule for late tasks in the SDK | 13 minutes |
+
+So the successful partitions must wait. A pause after each slow answer would also delay consumers that have a slow dependency and no queue. A worker would have to report the time in its queue, which was not built.
+`TestQueueThatDropsCancelledDeliveriesLeavesBoundedLag` is expected to fail.

@@ -49,6 +49,21 @@ func TestSmallestMemoryBudgetCoversTheExecutable(t *testing.T) {
 	knownbug.ExpectFailure(t, checkResidentBytes(minMemoryBytes))
 }
 
+// checkHeapBytes takes a measured size of the live heap. The buffers of connections, the WAL and the flushes make up most of it.
+func checkHeapBytes(memoryBytes, liveBytes int64) error {
+	config := Config{MemoryBytes: memoryBytes}
+	if budget := config.getMemoryBudget(); liveBytes > budget.TotalBytes-budget.ArenaBytes {
+		return fmt.Errorf("a budget of %d bytes leaves %d bytes to a live heap of %d", memoryBytes, budget.TotalBytes-budget.ArenaBytes, liveBytes)
+	}
+	return nil
+}
+
+func TestSmallBudgetCoversHeapOfLargeValues(t *testing.T) {
+	const liveBytesOfWrites, liveBytesOfSteps = 78 << 20, 57 << 20
+	knownbug.ExpectFailure(t, checkHeapBytes(160<<20, liveBytesOfWrites))
+	knownbug.ExpectFailure(t, checkHeapBytes(128<<20, liveBytesOfSteps))
+}
+
 func TestSmallBudgetLeavesRoomForGarbage(t *testing.T) {
 	config := Config{MemoryBytes: 128 << 20}
 	if garbageBytes := config.getMemoryBudget().GarbageBytes; garbageBytes < 4<<20 {

@@ -722,6 +722,8 @@ type Task struct {
 	// If not 0, the task is a request from a workflow, and this is its timeout, as in Delivery.request_deadline_us. From then on
 	// the worker must not call the handler, and sets TaskResult.missed_deadline. The node commits no step after the timeout.
 	RequestDeadlineUs int64 `protobuf:"varint,20,opt,name=request_deadline_us,json=requestDeadlineUs,proto3" json:"request_deadline_us,omitempty"`
+	// The step handles a stored message or timer, so no caller waits for it, and the worker may postpone it until others return.
+	IsBackground bool `protobuf:"varint,21,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// That of the call, the message or the timer; see CallRequest.metadata.
 	Metadata      map[string]string `protobuf:"bytes,40,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -889,6 +891,13 @@ func (x *Task) GetRequestDeadlineUs() int64 {
 		return x.RequestDeadlineUs
 	}
 	return 0
+}
+
+func (x *Task) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 func (x *Task) GetMetadata() map[string]string {
@@ -2021,7 +2030,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\x8d\x06\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xb2\x06\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -2044,7 +2053,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\x12'\n" +
 	"\x05reply\x18\x12 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12)\n" +
 	"\x10accepts_requests\x18\x13 \x01(\bR\x0facceptsRequests\x12.\n" +
-	"\x13request_deadline_us\x18\x14 \x01(\x03R\x11requestDeadlineUs\x12:\n" +
+	"\x13request_deadline_us\x18\x14 \x01(\x03R\x11requestDeadlineUs\x12#\n" +
+	"\ris_background\x18\x15 \x01(\bR\fisBackground\x12:\n" +
 	"\bmetadata\x18( \x03(\v2\x1e.keelson.v1.Task.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1,11 +1,18 @@
 """A worker whose process may have only a few threads."""
 
+import dataclasses
 import threading
 import time
+import types
+from collections.abc import Iterator
 
 import pytest
+from test_executor import TIMEOUT_SECONDS, ScriptedNode
 
+import keelson
 from keelson._concurrency import ThreadPool, require_free_threads
+from keelson._executor import Registry
+from keelson.v1.worker_pb2 import Task
 
 MAX_THREAD_COUNT = 32
 
@@ -74,3 +81,71 @@ def test_jobs_run_beside_residents_that_hold_most_threads(monkeypatch: pytest.Mo
         pool.submit_job(job)
     assert all(finished.acquire(timeout=30) for _ in range(20))
     has_ended.set()
+
+
+@dataclasses.dataclass
+class HangingBacklog:
+    """A worker that has received BACKLOG_COUNT messages whose handlers hang. Its clock advances only in the test."""
+
+    node: ScriptedNode
+    clock: types.SimpleNamespace
+    started_ids: list[str]
+
+
+BACKLOG_COUNT, LANE_THREAD_COUNT = 300, 100
+
+
+def make_task(task_id: int, workflow_id: str, *, method: str = "update", is_background: bool = True) -> Task:
+    return Task(id=task_id, type="counter", method=method, workflow_id=workflow_id, is_background=is_background)
+
+
+@pytest.fixture
+def backlog(monkeypatch: pytest.MonkeyPatch) -> Iterator[HangingBacklog]:
+    clock = types.SimpleNamespace(now=0.0, thread_time=lambda: 0.0, sleep=time.sleep)
+    clock.monotonic = lambda: clock.now
+    monkeypatch.setattr("keelson._start_queue.time", clock)
+    monkeypatch.setattr("keelson._start_queue._BACKGROUND_THREAD_BUDGET", LANE_THREAD_COUNT * 3 // 2)
+    counter, is_finished = keelson.WorkflowType("counter", int), threading.Event()
+    started_ids: list[str] = []
+
+    @counter.handle
+    def update(step: keelson.Step[int]) -> None:
+        if step.workflow_id != "healthy":
+            started_ids.append(step.workflow_id)
+            is_finished.wait()
+
+    @counter.handle
+    def read(step: keelson.Step[int]) -> None:
+        pass
+
+    node = ScriptedNode(Registry({"counter": counter}, {}, {}))
+    try:
+        tasks = [make_task(index + 1, str(index)) for index in range(BACKLOG_COUNT)]
+        node.exchange_batches(tasks=[*tasks, make_task(1000, "healthy", method="read")])
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while len(started_ids) < LANE_THREAD_COUNT:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+        yield HangingBacklog(node, clock, started_ids)
+    finally:
+        is_finished.set()
+
+
+def test_backlog_takes_limited_threads_and_delays_no_call_or_other_method(backlog: HangingBacklog) -> None:
+    for task in make_task(1001, "healthy", is_background=False), make_task(1002, "healthy", method="read"):
+        assert backlog.node.exchange_batches(tasks=[task]).results[0].id == task.id
+    time.sleep(0.2)
+    assert len(backlog.started_ids) == LANE_THREAD_COUNT
+
+
+def test_new_message_passes_hanging_backlog(backlog: HangingBacklog) -> None:
+    tasks = [make_task(1001, "healthy"), make_task(1002, "healthy", method="read")]
+    assert backlog.node.exchange_batches(tasks=tasks).results[0].id == 1002
+    backlog.clock.now += 1
+    assert backlog.node.exchange_batches().results[0].id == 1001
+    assert len(backlog.started_ids) <= LANE_THREAD_COUNT + 1
+
+
+def test_cancelled_task_is_answered_at_thread_limit(backlog: HangingBacklog) -> None:
+    (result,) = backlog.node.exchange_batches(cancelled_ids=[LANE_THREAD_COUNT + 1]).results
+    assert (result.id, result.error) == (LANE_THREAD_COUNT + 1, "FencedError: the node has cancelled the task")

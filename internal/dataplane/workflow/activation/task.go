@@ -123,7 +123,7 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	} else {
 		message.StepRequestId, message.FailureCount = 0, w.Control.GetFailureCount(t == w.run)
 	}
-	message.Metadata = t.metadata
+	message.Metadata, message.IsBackground = t.metadata, t.call == nil && kind == keelsonv1.TaskKind_TASK_KIND_HANDLER
 	t.Worker.SendBatch(&engine.taskBatch)
 	message.Input, message.State = nil, nil
 }

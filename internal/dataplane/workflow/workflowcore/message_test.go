@@ -250,3 +250,12 @@ func requireProgressBesidePartition(t *testing.T, capacity wire.Code) {
 	f.advanceTime(time.Second)
 	testutil.RequireValue(f, "the input", string(f.takeTask().Input), "healthy")
 }
+
+func TestOnlyStepsWithoutCallerAreInBackground(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.submitRequest(makeSend("a", ""))
+	testutil.RequireValue(t, "is_background of a message", f.takeTask().IsBackground, true)
+	f.submitRequest(makeCall("b", ""))
+	testutil.RequireValue(t, "is_background of a call", f.takeTask().IsBackground, false)
+}

@@ -140,7 +140,9 @@ class Executor:
         workflow_type = self._registry.workflow_types.get(work.type) if isinstance(work, Task) else None
         timeout_ms = (workflow_type._description.handler_timeout_ms if workflow_type else 0) or _DEFAULT_TIMEOUT_MS
         job = WaitingJob(run_work, time.monotonic() + timeout_ms / 1000 * 7 / 8, cancellation.event)
-        self._registry.start_queue.add_job((name, work.concurrency_limit), job, is_run=is_run)
+        is_background = isinstance(work, Delivery) or work.is_background
+        lane_key = name, work.concurrency_limit, is_background
+        self._registry.start_queue.add_job(lane_key, job, is_run=is_run, is_background=is_background)
 
     def _answer_task(self, task: Task, cancellation: Cancellation) -> WorkerBatch:
         try:

@@ -30,6 +30,11 @@ _MAX_TURN_DELAY_FACTOR = 100
 _LANE_IDLE_TIMEOUT_SECONDS = 1
 # The number of lanes at which the idle ones are deleted.
 _MAX_LANE_COUNT = 1024
+# Each job takes a thread, and a backlog can have any size. A background lane with over _MIN_CAPACITY running jobs may
+# therefore have only twice the part of this budget that all background lanes leave free. For one lane, that is 1,024.
+_BACKGROUND_THREAD_BUDGET = 1536
+# If none of its jobs returns for this time, such a lane gets an extra thread for its newest jobs, which may not hang.
+_STALL_TIMEOUT_SECONDS = 1
 
 _Job = Callable[[], None]
 
@@ -62,10 +67,20 @@ class _WaitingJobs:
         is_late_first = not self._recent or (self._late and self._late[0].cancelled.is_set())
         return (self._late if is_late_first else self._recent).popleft()
 
+    def pop_cancelled_job(self) -> WaitingJob | None:
+        for jobs in self._late, self._recent:
+            if jobs and jobs[0].cancelled.is_set():
+                return jobs.popleft()
+        return None
+
+    def pop_newest_job(self) -> WaitingJob:
+        return (self._recent or self._late).pop()
+
 
 @dataclasses.dataclass(eq=False)
 class _Lane:
     is_for_runs: bool
+    is_background: bool
     waiting: _WaitingJobs = dataclasses.field(default_factory=_WaitingJobs)
     window: int = _MIN_WINDOW
     capacity: int = _MIN_CAPACITY
@@ -79,13 +94,8 @@ class _Lane:
     # The time of the last turn, or since which jobs wait. The CPU time of the jobs postpones next_turn_time.
     turn_time: float = 0
     next_turn_time: float = 0
-
-    def take_job(self) -> _Job | None:
-        if not self.waiting or self.active_count >= self.window:
-            return None
-        self.active_count += 1
-        self.running_count += 1
-        return self.waiting.pop_job().run
+    # The time of the last start or return. Cancelled jobs and the further jobs of an extra thread do not count.
+    progress_time: float = 0
 
 
 class StartQueue:
@@ -94,6 +104,8 @@ class StartQueue:
     Handlers that block must all start, because one may wait for another. Each method, sink and subscription therefore
     has a lane, whose window limits the jobs that have started since its last turn and have not returned. Turns are
     frequent unless the lane's jobs compute while threads wait for the GIL.
+
+    No caller waits for a background job, which is a message, a timer or a delivery. Only those have a thread limit.
     """
 
     def __init__(self) -> None:
@@ -103,10 +115,13 @@ class StartQueue:
         self._backlogged: set[_Lane] = set()
         self._is_taking_turns = False
         self._latency_seconds = 0.0
+        self._background_running_count = 0
 
-    def add_job(self, lane_key: Hashable, job: WaitingJob, *, is_run: bool = False) -> None:
+    def add_job(
+        self, lane_key: Hashable, job: WaitingJob, *, is_run: bool = False, is_background: bool = False
+    ) -> None:
         with self._lock:
-            lane = self._find_lane_locked(lane_key, is_run)
+            lane = self._find_lane_locked(lane_key, is_run, is_background)
             lane.waiting.add_job(job)
             started = self._take_jobs_locked(lane)
             if lane.waiting and lane not in self._backlogged:
@@ -118,25 +133,47 @@ class StartQueue:
         for runner in started:
             self._threads.submit_job(runner)
 
-    def _find_lane_locked(self, key: Hashable, is_run: bool) -> _Lane:
+    def _find_lane_locked(self, key: Hashable, is_run: bool, is_background: bool) -> _Lane:
         lane, now = self._lanes.get(key), time.monotonic()
         if lane is None:
             if len(self._lanes) >= _MAX_LANE_COUNT:
                 self._lanes = {other_key: other for other_key, other in self._lanes.items() if other.waiting}
-            lane = self._lanes[key] = _Lane(is_run)
+            lane = self._lanes[key] = _Lane(is_run, is_background)
         if now - lane.use_time > _LANE_IDLE_TIMEOUT_SECONDS and not lane.waiting:
             lane.window, lane.capacity, lane.finished_count = _MIN_WINDOW, _MIN_CAPACITY, 0
         lane.use_time = now
         return lane
 
-    def _take_jobs_locked(self, lane: _Lane) -> list[_Job]:
-        return [functools.partial(self._run_jobs, lane, job, lane.turn_number) for job in iter(lane.take_job, None)]
+    def _is_at_thread_limit_locked(self, lane: _Lane) -> bool:
+        free_count = _BACKGROUND_THREAD_BUDGET - self._background_running_count
+        return lane.is_background and lane.running_count >= max(2 * free_count, _MIN_CAPACITY)
 
-    def _run_jobs(self, lane: _Lane, job: _Job | None, turn_number: int) -> None:
+    def _take_job_locked(self, lane: _Lane, *, is_extra: bool = False) -> WaitingJob | None:
+        if not lane.waiting or (lane.active_count >= lane.window and not is_extra):
+            return None
+        job: WaitingJob | None
+        if not self._is_at_thread_limit_locked(lane):
+            job, lane.progress_time = lane.waiting.pop_job(), time.monotonic()
+        else:
+            job = lane.waiting.pop_newest_job() if is_extra else lane.waiting.pop_cancelled_job()
+        if job:
+            lane.active_count += 1
+            lane.running_count += 1
+            self._background_running_count += lane.is_background
+        return job
+
+    def _take_jobs_locked(self, lane: _Lane) -> list[_Job]:
+        runners: list[_Job] = []
+        while job := self._take_job_locked(lane):
+            runners.append(functools.partial(self._run_jobs, lane, job, lane.turn_number))
+        return runners
+
+    def _run_jobs(self, lane: _Lane, job: WaitingJob | None, turn_number: int, *, is_extra: bool = False) -> None:
         while job:
-            start_time = time.thread_time()
-            job()
-            cpu_seconds, now = time.thread_time() - start_time, time.monotonic()
+            start_time, start_cpu_seconds, is_cancelled = time.monotonic(), time.thread_time(), job.cancelled.is_set()
+            job.run()
+            cpu_seconds, now = time.thread_time() - start_cpu_seconds, time.monotonic()
+            is_extra &= now - start_time < _STALL_TIMEOUT_SECONDS
             with self._lock:
                 # The higher the latency, the smaller the share of the CPU at which a lane's turns stop.
                 delay_seconds = cpu_seconds * max(10 * self._latency_seconds / _HIGH_LATENCY_SECONDS - 6, 1)
@@ -145,7 +182,10 @@ class StartQueue:
                 lane.running_count -= 1
                 lane.finished_count += 1
                 lane.active_count -= turn_number == lane.turn_number
-                job, turn_number = lane.take_job(), lane.turn_number
+                self._background_running_count -= lane.is_background
+                if not is_extra and not is_cancelled:
+                    lane.progress_time = now
+                job, turn_number = self._take_job_locked(lane, is_extra=is_extra), lane.turn_number
 
     def _take_turns(self) -> None:
         is_backlogged = True
@@ -181,4 +221,8 @@ class StartQueue:
             lane.window = min(lane.window, max(lane.capacity - lane.running_count, ramp_count, _MIN_WINDOW))
         lane.active_count = lane.finished_count = 0
         lane.turn_number += 1
-        return self._take_jobs_locked(lane)
+        runners = self._take_jobs_locked(lane)
+        if self._is_at_thread_limit_locked(lane) and now - lane.progress_time >= _STALL_TIMEOUT_SECONDS:
+            lane.progress_time, job = now, self._take_job_locked(lane, is_extra=True)
+            runners.append(functools.partial(self._run_jobs, lane, job, lane.turn_number, is_extra=True))
+        return runners

@@ -230,7 +230,7 @@ class StepRequest(_message.Message):
     def __init__(self, id: _Optional[int] = ..., run_task_id: _Optional[int] = ...) -> None: ...
 
 class Task(_message.Message):
-    __slots__ = ["accepts_business_keys", "accepts_expiry", "accepts_requests", "activation_number", "concurrency_limit", "failure_count", "id", "input", "kind", "metadata", "method", "reply", "request_deadline_us", "state", "step_count", "step_request_id", "table", "time", "type", "workflow_id"]
+    __slots__ = ["accepts_business_keys", "accepts_expiry", "accepts_requests", "activation_number", "concurrency_limit", "failure_count", "id", "input", "is_background", "kind", "metadata", "method", "reply", "request_deadline_us", "state", "step_count", "step_request_id", "table", "time", "type", "workflow_id"]
     class MetadataEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -246,6 +246,7 @@ class Task(_message.Message):
     FAILURE_COUNT_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     INPUT_FIELD_NUMBER: _ClassVar[int]
+    IS_BACKGROUND_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
     METHOD_FIELD_NUMBER: _ClassVar[int]
@@ -266,6 +267,7 @@ class Task(_message.Message):
     failure_count: int
     id: int
     input: bytes
+    is_background: bool
     kind: TaskKind
     metadata: _containers.ScalarMap[str, str]
     method: str
@@ -278,7 +280,7 @@ class Task(_message.Message):
     time: int
     type: str
     workflow_id: str
-    def __init__(self, id: _Optional[int] = ..., kind: _Optional[_Union[TaskKind, str]] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., activation_number: _Optional[int] = ..., method: _Optional[str] = ..., input: _Optional[bytes] = ..., state: _Optional[bytes] = ..., step_count: _Optional[int] = ..., time: _Optional[int] = ..., failure_count: _Optional[int] = ..., step_request_id: _Optional[int] = ..., table: _Optional[str] = ..., accepts_business_keys: bool = ..., accepts_expiry: bool = ..., concurrency_limit: _Optional[int] = ..., reply: _Optional[_Union[_workflow_pb2.Reply, _Mapping]] = ..., accepts_requests: bool = ..., request_deadline_us: _Optional[int] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., kind: _Optional[_Union[TaskKind, str]] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., activation_number: _Optional[int] = ..., method: _Optional[str] = ..., input: _Optional[bytes] = ..., state: _Optional[bytes] = ..., step_count: _Optional[int] = ..., time: _Optional[int] = ..., failure_count: _Optional[int] = ..., step_request_id: _Optional[int] = ..., table: _Optional[str] = ..., accepts_business_keys: bool = ..., accepts_expiry: bool = ..., concurrency_limit: _Optional[int] = ..., reply: _Optional[_Union[_workflow_pb2.Reply, _Mapping]] = ..., accepts_requests: bool = ..., request_deadline_us: _Optional[int] = ..., is_background: bool = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class TaskResult(_message.Message):
     __slots__ = ["conditions", "disposition", "effects", "error", "id", "metadata", "missed_deadline", "mutations", "output", "replaces_metadata", "state", "state_with_defaults", "timers"]
