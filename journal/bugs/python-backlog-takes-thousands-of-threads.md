@@ -7,7 +7,7 @@
 **Fix.** A handler waits only for calls, so a task now says whether it handles a stored message or timer (`Task.is_background`). Those and deliveries share a budget of 1,536 threads. One method, sink or subscription gets
 twice the free part, which is 1,024 if it is alone, and always 64. If none of its handlers returns for a second, a further thread takes its newest tasks until one takes as long. Cancelled tasks are answered without waiting for the limit.
 
-Three nodes had 12 partitions, and shared three cores with the worker and with other runs. Each row is one run. None parked a workflow. Before the fix, the first load passed 2,000 threads within 6 s.
+Three nodes had 12 partitions, and shared three cores with the worker and with other runs. Each row is one run. None parked a workflow. Without the limit, 6,000 messages of the first kind took 2,000 threads within 6 s.
 
 | Messages | Handler | Threads | Result |
 |---|---|---|---|

@@ -18,6 +18,7 @@ Three nodes and the consumer shared three cores with other runs. Each figure is 
 | Holds a lock for 30 ms | 16 s | 85 s | 67 s, and 83 s on starved cores. Python's lock is unfair, so some calls wait for it twice and time out |
 | Holds a lock for 80 ms | 41 s | 336 s after 360 s, and rising | at most 160 s, then 91 to 118 s |
 
+In a model of the lock with rounds of 60 s, the lag peaked at 525 s before it recovered, and peaks at 262 s now.
 Afterwards, with calls of 30 ms, Go reached 32 s and TypeScript 44 s. Go with a lock for 80 ms reached 133 s, and then stayed near 93 s.
 
 **Wrong guess.** That the SDK's rule for late tasks starved some deliveries. The run with the computing handler had no timeout.
