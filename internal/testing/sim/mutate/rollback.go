@@ -76,7 +76,7 @@ var _ = registerMutants([]mutant{
 	{name: "unlisted-replica-created-without-doubt", test: "TestRebuildDoubtsReplicaThatRollbackRemoved", edits: []edit{{
 		"dataplane/replica/absent.go", "if admission.GetIsIncomplete() {", "if false {",
 	}}},
-	{name: "created-replica-never-in-doubt", focus: "rebuild,rollback", edits: []edit{{
+	{name: "created-replica-never-in-doubt", test: "TestRebuildDoubtsReplicaThatRollbackRemoved", edits: []edit{{
 		"dataplane/replica/absent.go", "if !isInDoubt && replicaID.IsInitial() {", "if false {",
 	}}},
 	{name: "restart-ends-unlisted-doubt", test: "TestDoubtAboutUnlistedReplicasSurvivesRestart", edits: []edit{{
