@@ -169,17 +169,22 @@ func TestHotPartitionsMoveApart(t *testing.T) {
 	})
 }
 
+// The node keeps up to a third of its primaries, which can include one hot partition by chance.
 func TestSingleHotPartitionStays(t *testing.T) {
-	runBalanceScript(t, 0.2, func(s *script, model *loadModel) {
-		busy := s.nodes[0]
-		hot := busy.primaries[0]
-		model.demandFactors[hot.GetIndex()] = 70
-		if s.runUntil(3*time.Minute, func() bool { return !slices.Contains(busy.primaries, hot) }) {
-			s.reportViolation("balance: the hot partition %v has moved", hot)
-		}
-		s.requirePrimaryCount(busy, 1, meanPrimaryCount/3)
-		s.requireNoMove(time.Minute)
-	})
+	for hotIndex := range meanPrimaryCount/3 + 1 {
+		t.Run(fmt.Sprint(hotIndex), func(t *testing.T) {
+			runBalanceScript(t, 0.2, func(s *script, model *loadModel) {
+				busy := s.nodes[0]
+				hot := busy.primaries[hotIndex]
+				model.demandFactors[hot.GetIndex()] = 70
+				if s.runUntil(3*time.Minute, func() bool { return !slices.Contains(busy.primaries, hot) }) {
+					s.reportViolation("balance: the hot partition %v has moved", hot)
+				}
+				s.requirePrimaryCount(busy, 1, meanPrimaryCount/3)
+				s.requireNoMove(time.Minute)
+			})
+		})
+	}
 }
 
 // The node remains a CPU outlier, and the slow syncs last longer than the interval between two of its verdicts.
