@@ -177,6 +177,10 @@ func (rg *Registry) ListStores(n *view.Node) []id.Store {
 // missedSuspicion reports whether the sender became active before a suspected copy of its directory did. The copy
 // may have acknowledged entries since, and only a restart puts the sender's replicas in doubt.
 func missedSuspicion(n *view.Node, heartbeat *wire.Heartbeat) bool {
+	if r := n.Record; r.Incarnation == heartbeat.Incarnation && slices.Equal(r.EarlierIncarnations, []uint64{0}) {
+		// The record has had no other process, so the suspicion is from a delayed heartbeat of the sender.
+		return false
+	}
 	return heartbeat.Active && n.FindHistory(heartbeat.StoreId).GetSuspected() &&
 		heartbeat.AdmissionNumber != n.Record.AdmissionNumber
 }

@@ -86,6 +86,27 @@ func TestDelayedHeartbeatOfFirstProcessRestartsNoActiveSuccessor(t *testing.T) {
 	})
 }
 
+func TestOwnDelayedHeartbeatRestartsNoCopiedNodeAfterRebuild(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		copied := s.secondaries[0]
+		var delayed capturedMessage
+		s.dropMessages(delayed.captureMatch(func(_, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return control.GetHeartbeat().GetAwaitsActivation()
+		}, false))
+		s.restoreImageUnseen(copied, copied.captureImage(), restoreFiles)
+		s.startNodes(copied)
+		s.waitUntil("the copy is active", func() bool { return delayed.isCaptured() && copied.isActive })
+		s.runFor(time.Second)
+		s.dropMessages(func(from, to *machine, message any) bool {
+			return from == copied.machine && matchHeartbeat(from, to, message)
+		})
+		s.rebuildManagerWith(s.nodes...)
+		s.network.filter = nil
+		s.requireNoRestartAfter(copied, &delayed)
+	})
+}
+
 func (s *script) requireNoRestartAfter(n *node, delayed *capturedMessage) {
 	running := n.process
 	delayed.deliverControl()

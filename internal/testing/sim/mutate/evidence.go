@@ -51,6 +51,9 @@ var _ = registerMutants([]mutant{
 	{name: "dead-first-process-is-admitted", test: "TestDelayedHeartbeatOfFirstProcessRestartsNoActiveSuccessor", edits: []edit{{
 		admissionPath, "(precedesFirstActivation ||", "(false && precedesFirstActivation ||",
 	}}},
+	{name: "own-suspicion-restarts-node", test: "TestOwnDelayedHeartbeatRestartsNoCopiedNodeAfterRebuild", edits: []edit{{
+		"manager/nodes/store_history.go", "slices.Equal(r.EarlierIncarnations, []uint64{0})", "false",
+	}}},
 	{name: "copy-at-same-address-displaces", test: "TestCopyAtSameAddressDoesNotDisplaceRunningNode", testPackage: "manager/leader", edits: []edit{{
 		admissionPath, "mayBeDelayed || heartbeat.Suspected ||", "mayBeDelayed ||",
 	}}},
