@@ -19,8 +19,6 @@ const (
 	replacementIntervalPerPartition = 300 * time.Microsecond
 	// stallGap without a failing operation ends a stall.
 	stallGap = time.Second
-	// A client with fewer than minSourceCount responsive connections takes its replacement from a further node.
-	minSourceCount = 3
 )
 
 type replacementState struct {
@@ -45,7 +43,7 @@ func (c *cluster) suggestReplacementLocked(startTime time.Time) {
 	}
 }
 
-// listRoutingSources is listServers, except before a replacement. The few nodes that the client knows may be cut off from the
+// listRoutingSources is listServers, except before a replacement. All nodes to which the client is connected may be cut off from the
 // manager, and their routing may name only replicas that are gone.
 func (c *cluster) listRoutingSources() []*peer {
 	servers := c.listServers()
@@ -55,7 +53,7 @@ func (c *cluster) listRoutingSources() []*peer {
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.replacement.isDue || responsiveCount <= 0 || responsiveCount >= minSourceCount {
+	if !c.replacement.isDue || responsiveCount <= 0 {
 		return servers
 	}
 	others := servers[responsiveCount:]

@@ -48,3 +48,16 @@ func TestClientLeavesEndpointWithOutdatedRouting(t *testing.T) {
 	_, err = c.Put(t.Context(), findKey(), "", nil)
 	testutil.RequireNoError(t, err)
 }
+
+// Three responsive nodes have outdated routing, and no route leads to the fourth.
+func TestClientLeavesSeveralNodesWithOutdatedRouting(t *testing.T) {
+	t.Parallel()
+	outdated := fakecluster.Start(t, func(int, *wire.Request) *wire.Response { return &wire.Response{Code: wire.Code_CODE_NOT_PRIMARY} })
+	current := fakecluster.Start(t, func(int, *wire.Request) *wire.Response { return makeWriteResponse() })
+	outdated.PublishRouting(t, &wire.RoutingUpdate{Nodes: []*wire.NodeRoute{{Id: 4, Name: "node-3", Address: current.Nodes[0].Address, Alive: true}}})
+	c, err := client.New(outdated.ListEndpoints(), client.WithDefaultTimeout(time.Minute))
+	testutil.RequireNoError(t, err)
+	defer c.Close()
+	_, err = c.Put(t.Context(), findKey(), "", nil)
+	testutil.RequireNoError(t, err)
+}

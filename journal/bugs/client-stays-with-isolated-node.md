@@ -8,6 +8,6 @@ An independent test of placement suspected it by reading. A test with scripted n
 
 **Fix.** A client that finds no primary already replaces its routing every 2 s or more. With fewer than 3 responsive connections, it now asks two other nodes first.
 
-**Cost.** During an outage, a client opens up to two further connections. A client with 3 connections that all lead to isolated nodes still stays with them.
+**Cost.** During an outage, a client opens up to two further connections. A client with 3 connections that all lead to isolated nodes still stayed with them, until [a later fix](client-stays-with-three-isolated-nodes.md).
 
 **Test.** `TestClientLeavesEndpointWithOutdatedRouting`.
