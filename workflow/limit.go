@@ -9,19 +9,27 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// earlyLossWindow is the time for which a Run function or a delivery counts against the limit that it shares with steps.
+// earlyLossWindow is the time for which a Run function or a delivery counts against its limit.
 const earlyLossWindow = 2 * time.Second
 
 // concurrencyLimiter applies Task.concurrency_limit across all streams of a worker.
 type concurrencyLimiter struct {
-	// semaphores maps each limit to a *semaphore.
+	// semaphores maps each semaphoreKey to a *semaphore.
 	semaphores sync.Map
+}
+
+// semaphoreKey separates Run functions and deliveries from steps, except under the limit of 1, which isolates a step from both.
+type semaphoreKey struct {
+	limit       uint32
+	mayNeverEnd bool
 }
 
 // semaphore has the permits of one limit. Run functions and deliveries share a permit in groups, because each would hold it
 // for earlyLossWindow. A group is twice as large as the largest full one that this process has survived.
 type semaphore struct {
 	permits chan struct{}
+	// stepLock is held by the only step that waits for permits, so that no group waits behind a backlog of steps.
+	stepLock chan struct{}
 	// shares passes the function that releases a share of a permit to a waiting member of a group.
 	shares chan func()
 	// groupLevel is the binary logarithm of the size of the next group.
@@ -30,11 +38,19 @@ type semaphore struct {
 
 // acquirePermit waits for capacity under limit, and holds it until release is called or ctx ends.
 func (l *concurrencyLimiter) acquirePermit(ctx context.Context, limit uint32, mayNeverEnd bool) (release func(), _ error) {
-	stored, _ := l.semaphores.LoadOrStore(limit, &semaphore{permits: make(chan struct{}, limit), shares: make(chan func())})
+	stored, _ := l.semaphores.LoadOrStore(semaphoreKey{limit, mayNeverEnd && limit > 1},
+		&semaphore{permits: make(chan struct{}, limit), stepLock: make(chan struct{}, 1), shares: make(chan func())})
 	s := stored.(*semaphore)
 	var shares chan func()
 	if mayNeverEnd {
 		shares = s.shares
+	} else {
+		select {
+		case s.stepLock <- struct{}{}:
+			defer func() { <-s.stepLock }()
+		case <-ctx.Done():
+			return nil, ErrFenced
+		}
 	}
 	select {
 	case s.permits <- struct{}{}:

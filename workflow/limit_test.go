@@ -65,3 +65,43 @@ func TestGroupsGrowUnderEveryLimitAfterTheyHaveSurvived(t *testing.T) {
 		}
 	})
 }
+
+func TestRunFunctionsWaitForNoBacklogOfSteps(t *testing.T) {
+	const stepDuration = 10 * time.Second
+	for limit, expectedDelay := range map[uint32]time.Duration{1: 2 * stepDuration, 64: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var limiter concurrencyLimiter
+			var steps sync.WaitGroup
+			for range 10 * limit {
+				steps.Go(func() {
+					release, err := limiter.acquirePermit(context.Background(), limit, false)
+					testutil.RequireNoError(t, err)
+					time.Sleep(stepDuration)
+					release()
+				})
+			}
+			synctest.Wait()
+			startTime := time.Now()
+			release, err := limiter.acquirePermit(context.Background(), limit, true)
+			testutil.RequireNoError(t, err)
+			delay := time.Since(startTime)
+			release()
+			steps.Wait()
+			testutil.RequireValue(t, "the delay of the Run function", delay, expectedDelay)
+		})
+	}
+}
+
+func TestCancelledStepsLeaveTheLimiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter concurrencyLimiter
+		ctx, cancel := context.WithCancel(context.Background())
+		for range 3 {
+			go func() { _, _ = limiter.acquirePermit(ctx, 1, false) }()
+		}
+		synctest.Wait()
+		cancel()
+		_, err := limiter.acquirePermit(context.Background(), 1, false)
+		testutil.RequireNoError(t, err)
+	})
+}

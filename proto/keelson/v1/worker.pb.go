@@ -712,7 +712,8 @@ type Task struct {
 	// limit, on all its streams, the worker runs at most that many at once. Before it runs the task, it sends a StepRequest
 	// with the task's ID and waits for the StepOutcome or a cancellation. The handler's timeout begins then. A Run task counts against the
 	// limit only for its first 2 s. The worker may count a group of Run tasks and deliveries as one task. The first
-	// groups of a process have one member, and the size doubles once a full group has ended.
+	// groups of a process have one member, and the size doubles once a full group has ended. A limit above 1 may apply to
+	// the groups and to the steps separately.
 	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
 	// Set if the step handles the reply to a request. method is then ReplyTarget.method, and input is the output of the sink or
 	// workflow, which may be empty. The worker must fail the step unless the presence of reply matches the kind of the handler.

@@ -176,6 +176,24 @@ def test_groups_grow_under_every_limit_after_they_have_survived() -> None:
     assert start_counts == [64, 128, 256, 512]
 
 
+@pytest.mark.parametrize(("limit", "expected_step_count"), [(1, 2), (64, 0)])
+def test_run_functions_wait_for_no_backlog_of_steps(limit: int, expected_step_count: int) -> None:
+    limiter = ConcurrencyLimiter()
+    steps = [limiter.request_permit(limit, may_never_end=False) for _ in range(10 * limit)]
+    run = limiter.request_permit(limit, may_never_end=True)
+    limiter.release_permit(steps.pop())
+    limiter.release_permit(steps.pop(limit))
+    step_count = 0
+    while not run.is_decided.is_set():
+        limiter.release_permit(steps[step_count])
+        step_count += 1
+    assert step_count <= expected_step_count
+    limiter.release_permit(run)
+    for step in steps:
+        assert step.is_decided.is_set()
+        limiter.release_permit(step)
+
+
 def test_queue_runs_jobs_that_wait_for_each_other() -> None:
     start_queue, barrier = StartQueue(), threading.Barrier(101)
 

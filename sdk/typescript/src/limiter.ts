@@ -13,6 +13,8 @@ interface Semaphore {
   /** Both are in the order of arrival. sharing has those of waiting that may share a permit. */
   waiting: Set<Start>;
   sharing: Set<Start>;
+  /** waiting has at most one step, so that no group waits behind a backlog of steps. The others are here. */
+  queuedSteps: Set<Start>;
 }
 
 /**
@@ -20,17 +22,20 @@ interface Semaphore {
  * group is twice as large as the largest full one that this process has survived.
  */
 export class ConcurrencyLimiter {
-  readonly #semaphores = new Map<number, Semaphore>();
+  readonly #semaphores = new Map<string, Semaphore>();
 
   /** Resolves when the task may run under limit. The task counts until signal aborts. */
   acquire(limit: number, signal: AbortSignal, mayNeverEnd: boolean): Promise<void> {
-    const semaphore = this.#semaphores.get(limit) ?? {
+    // Only the limit of 1 counts run functions and deliveries together with steps.
+    const key = `${limit} ${mayNeverEnd && limit > 1}`;
+    const semaphore = this.#semaphores.get(key) ?? {
       groupCount: 0,
       groupSize: 1,
       waiting: new Set(),
       sharing: new Set(),
+      queuedSteps: new Set(),
     };
-    this.#semaphores.set(limit, semaphore);
+    this.#semaphores.set(key, semaphore);
     return new Promise((resolve, reject) => {
       signal.throwIfAborted();
       let joined: Group | undefined;
@@ -41,6 +46,7 @@ export class ConcurrencyLimiter {
       const handleAbort = () => {
         semaphore.waiting.delete(start);
         semaphore.sharing.delete(start);
+        semaphore.queuedSteps.delete(start);
         if (joined && --joined.holderCount === 0) {
           semaphore.groupCount--;
           semaphore.groupSize = Math.max(semaphore.groupSize, joined.nextSize);
@@ -49,15 +55,22 @@ export class ConcurrencyLimiter {
         startWaiting(semaphore, limit);
       };
       signal.addEventListener("abort", handleAbort, { once: true });
-      semaphore.waiting.add(start);
+      (mayNeverEnd ? semaphore.waiting : semaphore.queuedSteps).add(start);
       if (mayNeverEnd) semaphore.sharing.add(start);
       startWaiting(semaphore, limit);
     });
   }
 }
 
+function admitNextStep({ waiting, sharing, queuedSteps }: Semaphore): void {
+  if (waiting.size > sharing.size) return;
+  const [next] = queuedSteps;
+  if (next && queuedSteps.delete(next)) waiting.add(next);
+}
+
 function startWaiting(semaphore: Semaphore, limit: number): void {
   const { waiting, sharing, groupSize } = semaphore;
+  admitNextStep(semaphore);
   if (semaphore.groupCount >= limit) return;
   for (const first of waiting) {
     const [group, isShared] = [{ holderCount: 0, nextSize: 1 }, sharing.has(first)];
@@ -68,6 +81,7 @@ function startWaiting(semaphore: Semaphore, limit: number): void {
       if (++group.holderCount === groupSize) break;
     }
     if (isShared && group.holderCount === groupSize) group.nextSize = 2 * groupSize;
+    admitNextStep(semaphore);
     if (++semaphore.groupCount === limit) return;
   }
 }

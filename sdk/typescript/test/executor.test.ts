@@ -225,6 +225,29 @@ test("groups grow under every limit after they have survived", async () => {
   assert.deepEqual(startCounts, [64, 128, 256, 512]);
 });
 
+test("run functions wait for no backlog of steps", async () => {
+  for (const [limit, expectedIndex] of [
+    [1, 2],
+    [64, 64],
+  ] as const) {
+    const limiter = new ConcurrencyLimiter();
+    const started: { isRun: boolean; controller: AbortController }[] = [];
+    for (let index = 0; index <= 10 * limit; index++) {
+      const [isRun, controller] = [index === 10 * limit, new AbortController()];
+      void limiter.acquire(limit, controller.signal, isRun).then(() => started.push({ isRun, controller }));
+    }
+    for (let index = 0; index <= 10 * limit; index++) {
+      await setImmediate();
+      started[index]?.controller.abort();
+    }
+    assert.equal(started.length, 10 * limit + 1);
+    assert.equal(
+      started.findIndex(({ isRun }) => isRun),
+      expectedIndex,
+    );
+  }
+});
+
 test("a backlog of handlers that compute yields to the event loop and to other methods", async () => {
   const started: string[] = [];
   const compute = () => {

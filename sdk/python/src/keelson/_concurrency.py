@@ -195,6 +195,7 @@ class Permit:
     """A task's position under a limit. is_decided is set once it may run, or was released."""
 
     limit: int
+    may_never_end: bool
     is_decided: threading.Event = dataclasses.field(default_factory=threading.Event)
     group: _Group | None = None
 
@@ -206,13 +207,20 @@ class _Semaphore:
         # Both are in the order of arrival. sharing has those of waiting that may share a permit.
         self.waiting: collections.OrderedDict[Permit, None] = collections.OrderedDict()
         self.sharing: collections.OrderedDict[Permit, None] = collections.OrderedDict()
+        # waiting has at most one step, so that no group waits behind a backlog of steps. The others are here.
+        self.queued_steps: collections.OrderedDict[Permit, None] = collections.OrderedDict()
 
     def remove_waiter(self, permit: Permit) -> None:
+        self.queued_steps.pop(permit, None)
         self.waiting.pop(permit, None)
         self.sharing.pop(permit, None)
 
     def start_waiting(self, limit: int) -> None:
-        while self.group_count < limit and self.waiting:
+        while True:
+            if self.queued_steps and len(self.waiting) == len(self.sharing):
+                self.waiting[self.queued_steps.popitem(last=False)[0]] = None
+            if self.group_count >= limit or not self.waiting:
+                return
             first = next(iter(self.waiting))
             is_shared = first in self.sharing
             members = list(itertools.islice(self.sharing, self.group_size)) if is_shared else [first]
@@ -233,22 +241,27 @@ class ConcurrencyLimiter:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._semaphores: dict[int, _Semaphore] = collections.defaultdict(_Semaphore)
+        self._semaphores: dict[tuple[int, bool], _Semaphore] = collections.defaultdict(_Semaphore)
+
+    def _get_semaphore(self, permit: Permit) -> _Semaphore:
+        """Separates Run functions and deliveries from steps, except under the limit of 1."""
+        return self._semaphores[permit.limit, permit.may_never_end and permit.limit > 1]
 
     def request_permit(self, limit: int, may_never_end: bool) -> Permit:
-        permit = Permit(limit)
+        permit = Permit(limit, may_never_end)
         with self._lock:
-            semaphore = self._semaphores[limit]
-            semaphore.waiting[permit] = None
+            semaphore = self._get_semaphore(permit)
             if may_never_end:
-                semaphore.sharing[permit] = None
+                semaphore.waiting[permit] = semaphore.sharing[permit] = None
+            else:
+                semaphore.queued_steps[permit] = None
             semaphore.start_waiting(limit)
         return permit
 
     def release_permit(self, permit: Permit) -> None:
         """It may be called more than once, and for a permit that still waits."""
         with self._lock:
-            semaphore = self._semaphores[permit.limit]
+            semaphore = self._get_semaphore(permit)
             semaphore.remove_waiter(permit)
             group, permit.group = permit.group, None
             if group:
@@ -256,5 +269,5 @@ class ConcurrencyLimiter:
                 if group.holder_count == 0:
                     semaphore.group_count -= 1
                     semaphore.group_size = max(semaphore.group_size, group.next_size)
-                    semaphore.start_waiting(permit.limit)
+            semaphore.start_waiting(permit.limit)
         permit.is_decided.set()
