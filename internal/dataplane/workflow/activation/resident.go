@@ -46,6 +46,8 @@ func startRun(workflow *Instance) {
 	run.sendToWorker(keelsonv1.TaskKind_TASK_KIND_RUN, nil)
 	// A Run task lasts indefinitely, so it must not hold its budget.
 	run.ReleaseBudget()
+	// The messages of a running resident need no permit. The wake entries of other residents wait for this one.
+	workflow.pool.ReleasePermit(&workflow.permit)
 	if !run.IsWaitingToStart {
 		run.scheduleFailureReset()
 	}

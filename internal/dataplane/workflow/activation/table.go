@@ -104,7 +104,9 @@ func (t *LiveTable) WakeInstance(key record.Key, timer record.Timer) {
 	} else if workflow.Control.MayBeResident {
 		workflow.resolveResidency()
 	}
-	workflow.acquirePermit()
+	if timer.Name != "" || workflow.run == nil {
+		workflow.acquirePermit()
+	}
 	workflow.Advance()
 }
 

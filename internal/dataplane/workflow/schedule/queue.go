@@ -83,6 +83,9 @@ func (q *Queue) Wake() {
 // ResumeWork implements dispatch.DueQueue.
 func (q *Queue) ResumeWork() { q.delayRun(0) }
 
+// HasWakeEntries implements dispatch.DueQueue.
+func (q *Queue) HasWakeEntries() bool { return q.kind == QueueOfAges }
+
 // GetLag implements dispatch.DueQueue.
 func (q *Queue) GetLag() time.Duration {
 	return time.Duration(q.getTime()-q.getDueTime(q.cursor)) * time.Microsecond
@@ -186,7 +189,7 @@ func (q *Queue) admitRun(isRetry bool) (entryLimit int) {
 	case pause > 0:
 		q.delayRun(pause)
 	case entryLimit == 0 || q.pool.LacksWorker() && !q.seekDueEntry():
-	case !q.pool.HasCapacity():
+	case !q.pool.HasCapacityFor(q):
 		q.pool.WaitForCapacity(&q.dueLink, q)
 	case s.checkCapacity(q.pool.GetKey().Kind) != wire.Code_CODE_OK || s.IsConfirmationOverdue:
 		q.delayRun(job.PollInterval)
