@@ -36,6 +36,8 @@ type failureTracker struct {
 	// promptLossCount counts the consecutive losses of the next message with dispatch.Task.IsPromptLoss.
 	promptLossCount int
 	runLosses       dispatch.LossCounts
+	// waiver belongs to the present series of losses of the next message.
+	waiver limitWaiver
 	// conflictCount counts the consecutive runs of a message or a timer whose reads were invalid.
 	conflictCount int
 	// stuckLink is in LiveTable.stuckInstances.

@@ -19,7 +19,41 @@ import (
 // CallLossRetention is the time after its backoff for which a primary remembers the losses of a call.
 const CallLossRetention = time.Minute
 
-// getLossCount returns the consecutive losses that precede the workflow's step or Run task.
+// limitWaiver is the state of a message's only attempt without a limit after dispatch.WaivableLossCount losses. That attempt
+// ends a backlog whose workers were lost for another reason. Its loss narrows no limit, because the whole backlog shares it, and
+// replaces one of the losses that park the workflow.
+type limitWaiver uint8
+
+const (
+	waiverUnused limitWaiver = iota
+	waiverGranted
+	waiverLost
+)
+
+// scheduleWaiver takes a task that has just been sent. It ignores calls and requests, whose deadlines end their wait. A message
+// without peers is no backlog, and starts once the waivers of others have emptied the worker's queue.
+func (f *failureTracker) scheduleWaiver(sent *task) {
+	if f.lossCount != dispatch.WaivableLossCount || f.waiver != waiverUnused ||
+		sent.message == nil || sent.request != nil || sent.ConcurrencyLimit != dispatch.GetConcurrencyLimit(f.lossCount) {
+		return
+	}
+	w, taskID := f.workflow, sent.ID
+	sent.waiverTime = w.table.jobs.GetTime() + dispatch.LimitWaiverDelay
+	w.table.jobs.DeferWork(dispatch.LimitWaiverDelay, func() {
+		if step := w.step; step != nil && step.ID == taskID && step.IsWaitingToStart && step.HasBudgetPeer() {
+			f.waiver = waiverGranted
+			step.MoveActivation()
+		}
+	})
+}
+
+// isWaived reports whether the step of a message runs with a waiver, or possibly beside other steps that have one.
+func (f *failureTracker) isWaived(step *task) bool {
+	return f.waiver == waiverGranted && f.lossCount == dispatch.WaivableLossCount ||
+		step.waiverTime != 0 && f.workflow.table.jobs.GetTime() >= step.waiverTime-dispatch.LimitWaiverMargin
+}
+
+// getLossCount returns the consecutive losses that determine the concurrency limit of the workflow's step or Run task.
 func (f *failureTracker) getLossCount(next *task) int {
 	switch w := f.workflow; {
 	case next.call != nil:
@@ -28,6 +62,8 @@ func (f *failureTracker) getLossCount(next *task) int {
 		return f.runLosses.Early
 	case w.Control.HasMessageLoss:
 		return dispatch.BackoffLossCount
+	case f.isWaived(next):
+		return 0
 	default:
 		return f.lossCount
 	}
@@ -58,8 +94,12 @@ func (f *failureTracker) handleWorkerLoss(message string) {
 	hasMessageLoss, hasRunLoss := false, false
 	switch {
 	case step == nil || !step.MayHaveEndedWorker():
+	case step.call == nil && f.isWaived(step):
+		f.waiver = waiverLost
 	case step.call == nil:
-		f.lossCount = f.getLossCount(step) + 1
+		if f.lossCount = f.getLossCount(step) + 1; f.lossCount == 1 {
+			f.waiver = waiverUnused
+		}
 		hasMessageLoss = f.lossCount >= dispatch.BackoffLossCount
 		if f.promptLossCount++; !w.Control.HasMessageLoss || !step.IsPromptLoss() || step.request != nil {
 			f.promptLossCount = 0
@@ -76,9 +116,13 @@ func (f *failureTracker) handleWorkerLoss(message string) {
 	if hasRunLoss {
 		f.recordFailure(run, failure{message: runMethod + ": " + message, isOfRun: true, isLoss: true})
 	}
-	if hasMessageLoss && f.promptLossCount == dispatch.ParkingLossCount {
+	parkingLossCount := dispatch.ParkingLossCount
+	if f.waiver == waiverLost {
+		parkingLossCount--
+	}
+	if hasMessageLoss && f.promptLossCount == parkingLossCount {
 		f.promptLossCount = 0
-		message = fmt.Sprintf("%s: %s, as in each of the last %d attempts, soon after the handler's start", step.method, message, dispatch.ParkingLossCount)
+		message = fmt.Sprintf("%s: %s, as in each of the last %d attempts, soon after the handler's start", step.method, message, parkingLossCount)
 		f.recordFailure(step, failure{message: message, isLoss: true, hasEndedWorkers: true})
 	} else if hasMessageLoss {
 		f.recordFailure(step, failure{message: step.method + ": " + message, isLoss: true})

@@ -36,6 +36,8 @@ type task struct {
 	// A step consumes call if it is set, else the timer if it has a name, else the first inbox message.
 	call  *call
 	timer record.Timer
+	// waiverTime is 0 unless scheduleWaiver has deferred an event to that time.
+	waiverTime time.Duration
 	// reads is nil until the step reads an item.
 	reads *kv.ReadSet
 	// pendingReads wait for their budget or for a load.
@@ -110,6 +112,7 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	t.IsFirstRetry = w.Control.FailureCount == 1
 	t.IsNearLastAttempt = t.IsLateRetry && w.Control.FailureCount+delayedAttemptCount >= getMaxAttempts(w.member)
 	engine.dispatcher.StartTask(&t.Task)
+	w.failures.scheduleWaiver(t)
 	message.Id, message.Kind, message.ConcurrencyLimit = t.ID, kind, t.ConcurrencyLimit
 	message.Type, message.WorkflowId, message.ActivationNumber = w.Key.Type, w.Key.ID, w.number
 	message.Method, message.Input, message.Reply = t.method, input, t.describeReply()

@@ -33,6 +33,11 @@ const (
 	// EarlyLossWindow is part of the worker protocol. No loss counts against a task that has run for LateLossWindow.
 	EarlyLossWindow = 2 * time.Second
 	LateLossWindow  = 30 * time.Second
+	// A message that has waited for LimitWaiverDelay behind others with WaivableLossCount losses runs once without a limit.
+	WaivableLossCount = BackoffLossCount - 2
+	LimitWaiverDelay  = LateLossWindow
+	// LimitWaiverMargin bounds the time by which the waivers of one shard precede those of another on the same worker.
+	LimitWaiverMargin = 5 * time.Second
 	// MaxRequiredUptime bounds the time for which a worker must have been connected before an attempt after a backoff.
 	MaxRequiredUptime = time.Minute
 	// ParkingLossCount consecutive losses with Task.IsPromptLoss park the workflow of a message.

@@ -130,6 +130,9 @@ func (t *Task) ChargeBudget(held *Reservation, byteCount int) {
 	held.Release()
 }
 
+// HasBudgetPeer reports whether another task is charged to the task's budget.
+func (t *Task) HasBudgetPeer() bool { return t.budget != nil && t.budget.taskCount > 1 }
+
 // GetChargedBytes returns the byteCount of ChargeBudget.
 func (t *Task) GetChargedBytes() int { return t.size - taskOverheadBytes }
 
