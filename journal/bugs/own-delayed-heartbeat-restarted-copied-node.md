@@ -10,3 +10,10 @@ admission number. The node's next heartbeat had the old number, so it passed for
 **Wrong guess.** That the sender is the recorded process does not suffice: a copy may have been admitted between its activation and its delayed heartbeat.
 
 **Test.** `TestOwnDelayedHeartbeatRestartsNoCopiedNodeAfterRebuild`, and the mutant `own-suspicion-restarts-node`. It was not repeated on real processes.
+
+## Without a rebuild
+
+In seed 91000101232, with the same flags at `d7059f1a`, the duplicate arrived just after the node's activation, and set the suspicion again. The process crashed before its next heartbeat could clear it, so its successor was suspected.
+A failover that needs such a node waits for every voter. The manager now ignores that request from a process whose activation it has recorded.
+
+**Test.** `TestOwnDelayedHeartbeatRenewsNoSuspicion`, and the mutant `delayed-heartbeat-renews-suspicion`.

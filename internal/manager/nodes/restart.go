@@ -40,7 +40,8 @@ func (rt *RestartTracker) TrackRestart(n *view.Node, heartbeat *wire.Heartbeat) 
 // AnswerRestart follows UpdateNode, which has raised the store's high-water mark. response is sent after the commit.
 func (rt *RestartTracker) AnswerRestart(n *view.Node, heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
 	response.AdmissionNumber = n.Record.AdmissionNumber
-	if heartbeat.AwaitsActivation && !ensureHistory(n).Suspected {
+	// A process whose activation is recorded has taken its suspicion over, so its heartbeat was delayed.
+	if heartbeat.AwaitsActivation && !ensureHistory(n).Suspected && ensureHistory(n).Incarnation != heartbeat.Incarnation {
 		ensureHistory(n).Suspected = true
 		rt.nodes.WriteNode(n)
 	}

@@ -86,24 +86,42 @@ func TestDelayedHeartbeatOfFirstProcessRestartsNoActiveSuccessor(t *testing.T) {
 	})
 }
 
+// startCopiedNode restarts a secondary on a copy of its files, and returns its heartbeat that records the suspicion.
+func (s *script) startCopiedNode() (*node, *capturedMessage) {
+	copied := s.secondaries[0]
+	var delayed capturedMessage
+	s.dropMessages(delayed.captureMatch(func(_, _ *machine, message any) bool {
+		control, _ := message.(*wire.ControlMessage)
+		return control.GetHeartbeat().GetAwaitsActivation()
+	}, false))
+	s.restoreImageUnseen(copied, copied.captureImage(), restoreFiles)
+	s.startNodes(copied)
+	s.waitUntil("the copy is active", func() bool { return delayed.isCaptured() && copied.isActive })
+	s.runFor(time.Second)
+	return copied, &delayed
+}
+
+// The oracle requires that a crash of the process alone causes no doubt.
+func TestOwnDelayedHeartbeatRenewsNoSuspicion(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		copied, delayed := s.startCopiedNode()
+		delayed.deliverControl()
+		s.runFor(time.Millisecond)
+		copied.restartAfter(time.Millisecond, false)
+		s.stopNodes(s.primary)
+		s.requirePromptWrite()
+	})
+}
+
 func TestOwnDelayedHeartbeatRestartsNoCopiedNodeAfterRebuild(t *testing.T) {
 	runScript(t, 3, func(s *script) {
-		copied := s.secondaries[0]
-		var delayed capturedMessage
-		s.dropMessages(delayed.captureMatch(func(_, _ *machine, message any) bool {
-			control, _ := message.(*wire.ControlMessage)
-			return control.GetHeartbeat().GetAwaitsActivation()
-		}, false))
-		s.restoreImageUnseen(copied, copied.captureImage(), restoreFiles)
-		s.startNodes(copied)
-		s.waitUntil("the copy is active", func() bool { return delayed.isCaptured() && copied.isActive })
-		s.runFor(time.Second)
+		copied, delayed := s.startCopiedNode()
 		s.dropMessages(func(from, to *machine, message any) bool {
 			return from == copied.machine && matchHeartbeat(from, to, message)
 		})
 		s.rebuildManagerWith(s.nodes...)
 		s.network.filter = nil
-		s.requireNoRestartAfter(copied, &delayed)
+		s.requireNoRestartAfter(copied, delayed)
 	})
 }
 

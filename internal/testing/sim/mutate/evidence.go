@@ -54,6 +54,9 @@ var _ = registerMutants([]mutant{
 	{name: "own-suspicion-restarts-node", test: "TestOwnDelayedHeartbeatRestartsNoCopiedNodeAfterRebuild", edits: []edit{{
 		"manager/nodes/store_history.go", "slices.Equal(r.EarlierIncarnations, []uint64{0})", "false",
 	}}},
+	{name: "delayed-heartbeat-renews-suspicion", test: "TestOwnDelayedHeartbeatRenewsNoSuspicion", edits: []edit{{
+		"manager/nodes/restart.go", " && ensureHistory(n).Incarnation != heartbeat.Incarnation", "",
+	}}},
 	{name: "copy-at-same-address-displaces", test: "TestCopyAtSameAddressDoesNotDisplaceRunningNode", testPackage: "manager/leader", edits: []edit{{
 		admissionPath, "mayBeDelayed || heartbeat.Suspected ||", "mayBeDelayed ||",
 	}}},
