@@ -315,6 +315,7 @@ func (mt *Maintainer) planVoters(p *view.Partition, isCaughtUp func(state.Member
 				view.OrderTrueFirst(mt.nodes.IsAbandoned(a), mt.nodes.IsAbandoned(b)),
 				view.OrderTrueFirst(nodeA.Condition.EvacuatesReplica(p), nodeB.Condition.EvacuatesReplica(p)),
 				view.OrderTrueFirst(mt.nodes.IsDisconnectionExpired(p, a), mt.nodes.IsDisconnectionExpired(p, b)),
+				view.OrderTrueFirst(mt.repairer.isUnusable(p, a), mt.repairer.isUnusable(p, b)),
 				view.OrderTrueFirst(a.Replica == p.Replaced, b.Replica == p.Replaced),
 				view.OrderTrueFirst(!isCaughtUp(a), !isCaughtUp(b)),
 				placement.MeasureCrowding(nodes, &nodeB.Node, nil)-placement.MeasureCrowding(nodes, &nodeA.Node, nil),

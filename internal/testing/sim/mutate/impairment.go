@@ -16,6 +16,9 @@ var _ = registerMutants([]mutant{
 	{name: "disconnected-voter-stays", test: impairmentSeeds, edits: []edit{{
 		"manager/scheduler/repair.go", "rp.nodes.IsDisconnectionExpired(p, m) || ", "",
 	}}},
+	{name: "balancing-copy-keeps-full-voter", test: "TestBalancingCopyReplacesVoterThatHasLongBeenFull", testPackage: "manager/leader", edits: []edit{{
+		"manager/scheduler/maintain.go", "view.OrderTrueFirst(mt.repairer.isUnusable(p, a), mt.repairer.isUnusable(p, b)),", "",
+	}}},
 	{name: "full-voter-stays", test: impairmentSeeds, edits: []edit{{
 		"manager/scheduler/repair.go", " || n.Condition.IsFullExpired", "",
 	}}},
