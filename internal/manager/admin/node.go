@@ -152,8 +152,7 @@ func (nh *NodeHandler) explainDrainBlocker(p *view.Partition, n *view.Node) stri
 		if !n.Condition.IsReachable || nh.nodes.KeepsQuorum(p, isStaying) {
 			return ""
 		}
-		return fmt.Sprintf("partition %s needs %s for its quorum: %s", p.GetName(), n.GetName(),
-			nh.nodes.DescribeVoters(p))
+		return nh.nodes.ExplainNeededVoter(p, n)
 	}
 	if !p.HasQuorum(nh.nodes.IsReachable) {
 		return fmt.Sprintf("partition %s has no quorum: %s", p.GetName(), nh.nodes.DescribeVoters(p))

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -52,8 +51,7 @@ func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgr
 			break
 		}
 		if p := nh.findRestartBlocker(n, nil); p != nil {
-			response.Blockers = append(response.Blockers, fmt.Sprintf("partition %s needs %s for its quorum: %s.%s",
-				p.GetName(), n.GetName(), nh.nodes.DescribeVoters(p), nh.describeDrainedNodes()))
+			response.Blockers = append(response.Blockers, nh.nodes.ExplainNeededVoter(p, n)+"."+nh.describeDrainedNodes())
 			continue
 		}
 		index := slices.IndexFunc(batches,

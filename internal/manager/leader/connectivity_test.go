@@ -113,6 +113,18 @@ func TestNewLeaderReleasesNoNodeBeforeLinkReports(t *testing.T) {
 	}
 }
 
+func TestBlockerOfUpgradeNamesVotersWithoutReports(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	c.replaceLeader()
+	c.nextHeartbeat = c.now + time.Second
+	c.runFor(500 * time.Millisecond)
+	plan := &keelsonv1.PlanUpgradeResponse{}
+	c.invokeMethod("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, plan)
+	for _, blocker := range []string{plan.Blockers[0], c.drainNode(c.nodes[0], true).Blockers[0]} {
+		requireText(t, blocker, "; the manager awaits the first reports of node-")
+	}
+}
+
 func TestFullVoterCountsInNoUpgradeOrStop(t *testing.T) {
 	c := startCluster(t, 3, 3, 3, view.Options{})
 	c.nodes[2].heartbeat.DiskFull = true

@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -244,6 +245,19 @@ func (ns *NodeSet) KeepsQuorum(p *Partition, isStaying func(state.Member) bool) 
 	isUsable := func(m state.Member) bool { return isStaying(m) && ns.IsKnownComplete(p, m) }
 	return ns.hasLinkReports(p) && ns.HasConnectedQuorum(p, isUsable) &&
 		(ns.HasWorkingQuorum(p, isUsable) || !ns.HasWorkingQuorum(p, includeAll))
+}
+
+// ExplainNeededVoter returns the reason why KeepsQuorum is false for p without n.
+func (ns *NodeSet) ExplainNeededVoter(p *Partition, n *Node) string {
+	text := fmt.Sprintf("partition %s needs %s for its quorum: %s", p.GetName(), n.GetName(), ns.DescribeVoters(p))
+	uninspected := slices.DeleteFunc(slices.Clone(p.Voters), func(m state.Member) bool {
+		other := ns.GetNode(m.Node)
+		return !ns.IsReachable(m) || other.HasLinkReport && (other.Inventory.IsReceived || other == n)
+	})
+	if len(uninspected) > 0 {
+		text += "; the manager awaits the first reports of " + FormatNames(ns.ListNames(uninspected))
+	}
+	return text
 }
 
 // IsCutFromKeptVoter reports whether n is cut from a voter of p that is neither replaced nor disconnected.

@@ -134,6 +134,8 @@ func (s *commandSession) waitForBackupJob(table string, job *keelsonv1.BackupJob
 				job.Error, table)
 		case state.done:
 			return state, errors.New(job.Error)
+		case job.BackupId == "": // The job has not claimed its URL, so there is nothing to resume.
+			return state, fmt.Errorf("the backup has failed: %s", job.Error)
 		default:
 			return state, fmt.Errorf("the backup has failed: %s\nRepeat the command to resume", job.Error)
 		}

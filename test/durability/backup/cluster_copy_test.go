@@ -71,7 +71,10 @@ func TestOneFullBackupContinuesAfterRollbackOfAllDisks(t *testing.T) {
 		undoneItems.changeItems(t, c.newTableClient("default"), 1, 64)
 		firstID, undoneID = c.createBackup(url).BackupID, c.createBackup(url).BackupID
 	})
-	c.requireFailure("backup create --full", "backup", "create", url)
+	if _, err := c.runCommand("backup", "create", url); err == nil || !strings.Contains(err.Error(), "backup create --full") ||
+		strings.Contains(err.Error(), "Repeat the command") {
+		t.Fatalf("the backup returned %v, expected an error whose only advice is a takeover", err)
+	}
 	takeoverID := c.createBackup(url, "--full").BackupID
 	c.requireSuccess("partition", "split", "1")
 	c.runShortRetention(url)
