@@ -310,8 +310,9 @@ func (s *script) replaceHolderOfLostWrites() *node {
 	return holder
 }
 
+// At cluster version 5, the list of forks is too short for these.
 func TestLostWriteIsKeptAfterManyForks(t *testing.T) {
-	runScript(t, 4, func(s *script) {
+	runScriptWithAndWithoutWitness(t, 4, func(s *script) {
 		holder, rolledBack, lagging := s.rollBackWrites(2)
 		for range 9 {
 			s.startWithManager(rolledBack, lagging)

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -299,5 +301,24 @@ func TestRollbackOfWriteFromBeforeFinalizationWaitsForHolder(t *testing.T) {
 		})
 		s.startNodes(holder)
 		s.requirePromptWrite()
+	})
+}
+
+func TestBlockRollbackBeforeFinalizationLosesNoWrite(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion5 }, func(s *script) {
+		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		s.stopNodes(lagging)
+		s.dropMessages(matchHeartbeat)
+		image := rolledBack.captureImage()
+		s.commitWrite()
+		s.stopNodes(holder)
+		s.restoreImageUnseen(rolledBack, image, restoreBlocks)
+		s.dropMessages()
+		s.startNodes(rolledBack, lagging)
+		var violation error
+		if s.runFor(time.Minute); s.oracle.partitions[0].forks.firstNumber != 0 {
+			violation = errors.New("the partition has a primary without the rolled-back write")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }

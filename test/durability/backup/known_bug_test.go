@@ -211,3 +211,30 @@ func TestTakeoverAtVersion4ExpiresNoBackupOfOriginal(t *testing.T) {
 	c.runShortRetention(url)
 	knownbug.ExpectFailure(t, c.requireSuccessOrText("has no backup", "backup", "verify", url, "--backup", originalID))
 }
+
+func TestRestoreNeedsNoSpaceAtItsURL(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.createBackup(url)
+	server.refuseRequests(http.MethodPut, "")
+	knownbug.ExpectFailure(t, c.requireSuccessOrText("write object restores/", "backup", "restore", url, "--table", "restored"))
+}
+
+// The job retries its write for 2 minutes, which can succeed only if it has freed space at the first failure.
+func TestShorterRetentionFreesSpaceAtFullURL(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.createBackup(url)
+	time.Sleep(1100 * time.Millisecond)
+	c.createBackup(url)
+	server.refuseRequests(http.MethodPut, "")
+	c.requireSuccess("backup", "create", url, "--keep", "1s", "--wait=false")
+	c.waitForJob("default", "cannot write", func(job *keelsonv1.BackupJob) bool { return strings.Contains(job.Error, "write object") })
+	var violation error
+	if keys := server.listKeys("repository/backups/"); len(keys) > 1 {
+		violation = fmt.Errorf("the URL has the summaries %v, expected only the newest", keys)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
