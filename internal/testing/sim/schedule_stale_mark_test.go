@@ -61,8 +61,7 @@ func TestHolderForwardsMarkOfCutOffNode(t *testing.T) {
 	})
 }
 
-// The schedule of seed 7750024632 at commit 2d6563a: the duplicate of an APPEND from before the
-// rollback reaches the new process.
+// The duplicate of an APPEND from before the rollback reaches the new process.
 func TestDelayedAppendDoesNotEndDoubt(t *testing.T) {
 	runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion4 }, func(s *script) {
 		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
