@@ -115,7 +115,8 @@ type Proposer interface {
 	// Propose appends a copy of batch, which has at most MaxBatchBytes, to the log. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.
 	Propose(batch Batch, done Completion)
-	// Confirm runs done after a quorum has confirmed this primary in a round that began after the call.
+	// Confirm runs done after a quorum has confirmed this primary in a round that began after the call. From cluster version 6
+	// on, that round also needs every other voter or the witness.
 	Confirm(done Completion)
 	// AddBarrier is Confirm that also waits until every batch proposed so far is applied.
 	AddBarrier(done Completion)
