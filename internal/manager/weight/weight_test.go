@@ -1,10 +1,12 @@
 package weight
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -93,6 +95,19 @@ func TestBriefDiskOrNetworkSignalDoesNotEmptyCPUOutlier(t *testing.T) {
 			testutil.RequireValue(t, "the reason", w.Reason, reason)
 		}
 	}
+}
+
+// The signals are those of a simulated cluster of four nodes with two hot partitions.
+func TestNodeWithHotPartitionKeepsWeightBesideEmptiedPeers(t *testing.T) {
+	hot := Signals{HasLoad: true, BusyShare: 1, QueueDelay: 10 * time.Millisecond, Cost: 0.85}
+	emptied := Signals{HasLoad: true, BusyShare: 0.44, QueueDelay: 150 * time.Microsecond, LostWeight: 1}
+	var w trackedWeight
+	w.runFor(time.Minute, hot, hot, emptied, emptied)
+	var failure error
+	if w.IsZero() {
+		failure = errors.New("the weight is 0, expected at least 0.25")
+	}
+	knownbug.ExpectFailure(t, failure)
 }
 
 func TestLossThatOutlastsOverloadOfAllLinksIsNoEvidence(t *testing.T) {
