@@ -27,5 +27,8 @@ It now attempts the waiting calls before it makes a status. All 101 seeds pass.
 
 A third independent test paused the node that had the call, interrupted the command, read the status and began the rollback. The node resumed and forwarded the call. Five of six servers then refused to start.
 
-Each status below the newest version now has a new random token. The command reads one and sends it with its call, which has no effect unless that status is the leader's latest. It tries again if another client's status came between.
-A bound on the call's age would have made the operator wait before a rollback. A call without a token, as from an earlier command or a script, is not protected. `TestFinalizationNeedsTokenOfLatestStatus` checks it.
+The command now reads a token from a status and sends it with its call, which has no effect unless that leader has issued the token in the last 3 s. The operator waits 5 s before the status that permits a rollback.
+A status also fails with `unavailable` while a finalization is proposed. A call without a token, as from an earlier command or a script, is not protected. `TestFinalizationNeedsRecentToken` checks it.
+
+**The first fix was worse.** Each status replaced the token, so that the operator needed no wait. An independent test then ran 12 dashboards and a round trip of 150 ms, and the command never succeeded.
+It also finalized while a status waited for a commit.

@@ -2,6 +2,7 @@ package managercore
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/consensus"
@@ -12,6 +13,9 @@ import (
 // maxNamedServerCount bounds the servers that an error names.
 const maxNamedServerCount = 10
 
+// finalizationTokenLifetime bounds the time from the status that a command has read to the proposal of its finalization.
+const finalizationTokenLifetime = 3 * time.Second
+
 // finalizeUpgrade commits the newest version, once every running server and a quorum of each partition support it. Each
 // member then stores it in its directory, and every message spreads it. A server that is down is refused later if it runs an
 // earlier release.
@@ -21,7 +25,7 @@ func (m *Member) finalizeUpgrade(token uint64) (adminResult, error) {
 		return m.confirmFinalization(version)
 	}
 	if m.consensus.GetClusterVersion() < version && !m.term.hasProposedVersion {
-		if token != 0 && token != m.term.finalizationToken {
+		if token != 0 && uint64(m.now)+m.term.tokenOffset-token > uint64(finalizationTokenLifetime) {
 			return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: uint32(m.state.GetClusterVersion()), IsTokenOutdated: true}, nil
 		}
 		names, isKnown := m.term.leader.ListNodesBelow(version)

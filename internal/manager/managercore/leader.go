@@ -51,8 +51,8 @@ type leadership struct {
 	paddedUntil map[id.Node]time.Duration
 	// hasProposedVersion is true once the term has proposed the finalization of an upgrade.
 	hasProposedVersion bool
-	// finalizationToken is that of the term's latest status, or 0.
-	finalizationToken uint64
+	// A finalization token is the member's time at its status plus tokenOffset, which is random, or 0 before the first one.
+	tokenOffset uint64
 }
 
 func (m *Member) startLeading(number uint64) {

@@ -104,26 +104,27 @@ func TestFinalizationDoesNotFollowStatusWithOldVersion(t *testing.T) {
 	}
 }
 
-func TestFinalizationNeedsTokenOfLatestStatus(t *testing.T) {
+func (s *script) readStatus() *keelsonv1.GetStatusResponse {
+	status := &keelsonv1.GetStatusResponse{}
+	s.repeatUntil("the status arrives", func() {
+		s.operator.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) { mustSucceed(status.UnmarshalVT(body)) })
+	}, func() bool { return status.ClusterVersion != 0 })
+	return status
+}
+
+func TestFinalizationNeedsRecentToken(t *testing.T) {
 	runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion5 }, func(s *script) {
 		s.runFor(3 * time.Second)
-		// finalizeAfterStatuses sends the token of the first of statusCount statuses.
-		finalizeAfterStatuses := func(statusCount int) {
-			var tokens []uint64
-			s.repeatUntil("the statuses arrive", func() {
-				s.operator.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) {
-					status := &keelsonv1.GetStatusResponse{}
-					mustSucceed(status.UnmarshalVT(body))
-					if tokens = append(tokens, status.FinalizationToken); len(tokens) == statusCount {
-						s.operator.callAdmin("FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{FinalizationToken: tokens[0]}, nil)
-					}
-				})
-			}, func() bool { return len(tokens) >= statusCount })
+		finalizeAfter := func(delay time.Duration) {
+			token := s.readStatus().FinalizationToken
+			s.runFor(delay)
+			s.readStatus() // That of another client.
+			s.operator.callAdmin("FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{FinalizationToken: token}, nil)
 			s.runFor(5 * time.Second)
 		}
-		finalizeAfterStatuses(2)
+		finalizeAfter(4 * time.Second)
 		s.requireClusterVersion(id.ClusterVersion5)
-		finalizeAfterStatuses(1)
+		finalizeAfter(0)
 		s.requireClusterVersion(id.NewestClusterVersion)
 	})
 }

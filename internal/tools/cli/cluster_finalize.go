@@ -29,7 +29,7 @@ func newFinalizeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
-// finalizeUpgrade takes a new token whenever the status of another client has replaced its own.
+// finalizeUpgrade takes a new token whenever its own has expired.
 func (s *commandSession) finalizeUpgrade(ctx context.Context, request *keelsonv1.GetStatusRequest) (*keelsonv1.FinalizeUpgradeResponse, error) {
 	for {
 		status, err := s.admin.GetStatus(ctx, request)

@@ -2518,8 +2518,8 @@ func (x *AcceptTimeResponse) GetStepSeconds() float64 {
 
 type FinalizeUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If not 0, the call has no effect unless the latest status has this token. A delayed call then cannot follow a status that
-	// has permitted a rollback.
+	// If not 0, the call has no effect unless the same leader has put this token into a status within the last 3 s. A delayed
+	// call then cannot interrupt a rollback.
 	FinalizationToken uint64 `protobuf:"fixed64,1,opt,name=finalization_token,json=finalizationToken,proto3" json:"finalization_token,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2564,7 +2564,7 @@ func (x *FinalizeUpgradeRequest) GetFinalizationToken() uint64 {
 
 type FinalizeUpgradeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A later status has replaced the token, so the call had no effect.
+	// The token has expired, so the call had no effect.
 	IsTokenOutdated bool   `protobuf:"varint,2,opt,name=is_token_outdated,json=isTokenOutdated,proto3" json:"is_token_outdated,omitempty"`
 	ClusterVersion  uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
