@@ -22,7 +22,7 @@ disks, it would create an empty cluster beside the unreachable nodes that hold t
 			if err != nil {
 				return err
 			}
-			return s.printResult(response, "Cluster %s is initialized\n"+
+			return s.printResult(response, "Cluster %s is initialized. "+
 				"Add --cluster-id %[1]s to every server, so that emptied manager members never create a second cluster.", response.ClusterId)
 		}),
 	}
