@@ -78,11 +78,13 @@ type reader struct {
 	// changeLimit halves after a failure, so that a slow handler progresses and a change that fails blocks no earlier one.
 	// A success doubles it, and raises it to twice the changes that were recorded during that attempt. Behind a queue in the
 	// worker, attempts take as long at any size, and smaller ones would only increase the lag.
-	changeLimit  int
-	failureCount uint32
-	failure      string
-	losses       dispatch.LossCounts
-	reported     Status
+	changeLimit int
+	// hasHandlerFailed is true if the previous answer was a handler's error. The next success then only doubles changeLimit.
+	hasHandlerFailed bool
+	failureCount     uint32
+	failure          string
+	losses           dispatch.LossCounts
+	reported         Status
 }
 
 func (r *reader) getStatus() Status {
@@ -420,7 +422,9 @@ func (a *attempt) handleResult(result *keelsonv1.DeliveryResult) {
 	isLateSuccess := result.CountsAfterCancellation && deliveredCount > 0 && a.versions[deliveredCount-1] > r.cursor
 	if r.attempt == a || isLateSuccess && r.gap == "" && !r.feed.isStopped {
 		r.losses = dispatch.LossCounts{}
+		isTimely := r.attempt == a
 		a.finishDelivery(deliveredCount, result.Error)
+		r.hasHandlerFailed = isTimely && result.Error != "" && r.failureCount > 0
 	}
 }
 
@@ -436,7 +440,10 @@ func (a *attempt) finishDelivery(deliveredCount int, failure string) {
 		version, r.failureCount = a.versions[deliveredCount-1], 0
 	}
 	if deliveredCount == len(a.versions) {
-		r.changeLimit = min(2*max(r.changeLimit, r.feed.changeCount-a.initialChangeCount), maxDeliveryChanges)
+		if !r.hasHandlerFailed {
+			r.changeLimit = max(r.changeLimit, r.feed.changeCount-a.initialChangeCount)
+		}
+		r.changeLimit = min(2*r.changeLimit, maxDeliveryChanges)
 	} else if failure != "" || deliveredCount == 0 {
 		stats.FailedChangeDeliveries++
 		r.failureCount++

@@ -292,6 +292,18 @@ func TestStartMissedOnWorkerClockKeepsSizeOfDeliveries(t *testing.T) {
 	testutil.RequireValue(t, "the changes of the next delivery", len(f.takeDelivery().Changes), 4)
 }
 
+func TestSuccessAfterErrorOfHandlerOnlyDoublesSizeOfDeliveries(t *testing.T) {
+	f := newFeedFixture(t)
+	f.putValues("a=1", "b=1", "c=1", "d=1")
+	f.addConsumer()
+	f.finishDelivery(f.takeDelivery(), 0)
+	f.advanceTime(time.Second)
+	sent := f.takeDelivery()
+	f.putValues("e=1", "f=1", "g=1", "h=1", "i=1")
+	f.finishDelivery(sent, 2)
+	testutil.RequireValue(t, "the changes of the next delivery", len(f.takeDelivery().Changes), 4)
+}
+
 func TestPurgeWaitsForRetryOfEarlierPrimary(t *testing.T) {
 	f := newFeedFixture(t)
 	f.changeConfig(addWorkerClocks)
