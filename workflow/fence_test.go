@@ -158,11 +158,12 @@ func TestLateSuccessCountsUnlessHandlerCanHaveSeenCancellation(t *testing.T) {
 			go func() { _ = worker.Serve(t.Context(), stream) }()
 			defer close(stream.toWorker)
 			stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
+				{Id: 3, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}, RequestTimeoutMs: 600_000},
 				{Id: 1, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}}, {Id: 2, Subscription: "subscription", Changes: []*keelsonv1.Change{{}}},
 			}}
 			time.Sleep(time.Second)
-			stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2}}
-			for resultCount := 0; resultCount < 2; {
+			stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2, 3}}
+			for resultCount := 0; resultCount < 3; {
 				for _, result := range (<-stream.fromWorker).DeliveryResults {
 					resultCount++
 					testutil.RequireValue(t, "the delivered count of a handler that "+name, result.DeliveredCount, test.expectedCount)
@@ -171,6 +172,16 @@ func TestLateSuccessCountsUnlessHandlerCanHaveSeenCancellation(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The sink has ended its only use of the context before the cancellation, but the SDK cannot tell that.
+func TestLateSuccessCountsAfterEarlierUseOfContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	watched := &watchedContext{Context: ctx}
+	_, cancelChild := context.WithCancel(watched)
+	cancelChild()
+	cancel()
+	knownbug.ExpectFailure(t, watched.checkResult(nil))
 }
 
 func TestSuspendCountsTowardsDeadline(t *testing.T) {

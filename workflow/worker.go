@@ -205,10 +205,7 @@ func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryR
 			IdempotencyKey: effect.IdempotencyKey, Table: delivery.Table, Type: delivery.Type, WorkflowID: delivery.WorkflowId, Payload: effect.Payload,
 			Metadata: effect.Metadata, FailureCount: failureCount,
 		})
-		if delivery.RequestTimeoutMs == 0 {
-			err = sinkContext.checkResult(err)
-		}
-		if err != nil {
+		if err = sinkContext.checkResult(err); err != nil {
 			_, result.IsPermanent = errors.AsType[permanentError](err)
 			return err
 		}

@@ -20,6 +20,9 @@ Today's SDKs set it, and count no handler that was cancelled and can have notice
 | Drop every late result again | A handler that ignores its cancellation and has a queue of over 30 s never finishes its backlog |
 | Tell users to return an error | A program that follows the manual of 0.5.0 would lose effects |
 
+**The first fix exempted requests.** A second independent test got `ReplyOK` for 18% of the requests that timed out in Go, and 38% in TypeScript, as on 0.5.0: those SDKs cancel the attempt just before the node's deadline.
+After `workflow cancel`, the dead letter said `ok`. The rule now covers requests, and the node drops an unmarked result of a cancelled attempt.
+
 **Cost.** A late success of a handler that uses its context is repeated, as in 0.5.0. So is any late success of an earlier SDK. `subscription tail` now checks its context only after its wait, so that its late prints still count.
 
-**Tests.** `TestUnmarkedResultOfCancelledDeliveryRemovesNoEffect`, `TestUnmarkedResultOfCancelledDeliveryAcknowledgesNoChange`, `TestLateSuccessCountsUnlessHandlerCanHaveSeenCancellation`, and its counterparts in TypeScript and Python.
+**Tests.** `TestDeadLetterStoresNoUnmarkedResultOfCancelledAttempt`, `TestUnmarkedResultOfCancelledDeliveryRemovesNoEffect`, `TestUnmarkedResultOfCancelledDeliveryAcknowledgesNoChange`, `TestLateSuccessCountsUnlessHandlerCanHaveSeenCancellation`, and its counterparts in TypeScript and Python.

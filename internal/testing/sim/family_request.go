@@ -198,7 +198,7 @@ func (o *requestOracle) checkAttempt(payload []byte) {
 // runAttempt is providerSink. It ignores the timeout, so that the nodes have to reject late results.
 func (o *requestOracle) runAttempt(session *workerSession, delivery *keelsonv1.Delivery) {
 	w, terms := o.world, decodeJSON[requestTerms](delivery.Effects[0].Payload)
-	result := &keelsonv1.DeliveryResult{Id: delivery.Id}
+	result := &keelsonv1.DeliveryResult{Id: delivery.Id, CountsAfterCancellation: true}
 	switch percentile := w.random.IntN(100); {
 	case percentile < 50:
 		result.DeliveredCount, result.Output = 1, []byte(o.drawResult(terms.Number))

@@ -243,7 +243,7 @@ type NodeBatch struct {
 	StepOutcomes []*StepOutcome         `protobuf:"bytes,3,rep,name=step_outcomes,json=stepOutcomes,proto3" json:"step_outcomes,omitempty"`
 	Deliveries   []*Delivery            `protobuf:"bytes,4,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// Tasks and deliveries that must not start, and whose handlers the worker cancels. The node rejects their results, except
-	// for that of a request whose workflow has ended, and one with DeliveryResult.counts_after_cancellation.
+	// for one with DeliveryResult.counts_after_cancellation.
 	CancelledIds []uint64 `protobuf:"varint,5,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
 	// The first batch of a stream has one. A later one replaces the earlier ones of all streams.
 	Assignment *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`

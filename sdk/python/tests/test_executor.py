@@ -235,7 +235,10 @@ def test_tasks_wait_for_a_turn_and_delay_no_other_method(monkeypatch: pytest.Mon
 
 
 @pytest.mark.parametrize(("method", "expected_count"), [("wait", 0), ("is_set", 0), (None, 1)])
-def test_late_success_counts_unless_sink_has_seen_cancellation(method: str | None, expected_count: int) -> None:
+@pytest.mark.parametrize("timeout_ms", [0, 600_000])
+def test_late_success_counts_unless_sink_has_seen_cancellation(
+    timeout_ms: int, method: str | None, expected_count: int
+) -> None:
     def run_sink(effect: keelson.Effect[int]) -> None:
         assert not effect.cancelled.is_set()
         node._executor.handle_batch(NodeBatch(cancelled_ids=[1]))
@@ -243,7 +246,7 @@ def test_late_success_counts_unless_sink_has_seen_cancellation(method: str | Non
             assert getattr(effect.cancelled, method)()
 
     node = ScriptedNode(Registry({}, {"sink": (run_sink, int)}, {}))
-    result = node.deliver(sink="sink", effects=[worker_pb2.SinkEffect(payload=b"1")])
+    result = node.deliver(sink="sink", effects=[worker_pb2.SinkEffect(payload=b"1")], request_timeout_ms=timeout_ms)
     assert (result.delivered_count, result.counts_after_cancellation) == (expected_count, True)
 
 

@@ -294,8 +294,7 @@ export class Executor {
         };
         if (performance.now() >= deadline || hasDeadlinePassed(delivery))
           throw new Error("the request has timed out before its attempt");
-        const callSink = () => sink(effect, signal);
-        const output = checkResult(await (timeoutMs > 0 ? callSink() : callWatchingSignal(signal, callSink)));
+        const output = checkResult(await callWatchingSignal(signal, () => sink(effect, signal)));
         if (timeoutMs > 0) result.output = encodeOutput(output);
         result.deliveredCount++;
       }

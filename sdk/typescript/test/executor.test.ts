@@ -143,14 +143,15 @@ test("a late success counts unless the handler can have seen the abort", async (
       deliveries: [
         { id: 1n, sink: "sink", effects: [{ payload: new TextEncoder().encode("1") }] },
         { id: 2n, subscription: "subscription", changes: [{}] },
+        { id: 3n, sink: "sink", effects: [{ payload: new TextEncoder().encode("1") }], requestTimeoutMs: 600_000n },
       ],
     });
-    await deliverBatch({ cancelledIds: [1n, 2n] });
+    await deliverBatch({ cancelledIds: [1n, 2n, 3n] });
     gate.dispatchEvent(new Event("release"));
     await deliverBatch({});
     const results = sent.flatMap((batch) => batch.deliveryResults);
     const counts = results.map((result) => (result.countsAfterCancellation ? result.deliveredCount : 0));
-    assert.deepEqual(counts, [expectedCount, expectedCount], String(handle));
+    assert.deepEqual(counts, [expectedCount, expectedCount, expectedCount], String(handle));
   }
 });
 

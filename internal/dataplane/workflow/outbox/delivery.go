@@ -36,6 +36,8 @@ type delivery struct {
 	// The first of the effectCount effects has firstSequence and firstVersion, which no other effect of the outbox has.
 	firstSequence, firstVersion uint64
 	effectCount                 uint32
+	// isAttemptCancelled is true once the worker has been told that the requester has ended.
+	isAttemptCancelled bool
 }
 
 func (o *outbox) startDelivery(effects []*wire.StoredMessage, size int) {
@@ -174,6 +176,9 @@ func (d *delivery) handleResult(result *keelsonv1.DeliveryResult) {
 			d.acceptLateSuccess(min(result.DeliveredCount, d.effectCount))
 		}
 		return
+	}
+	if d.isAttemptCancelled && !result.CountsAfterCancellation {
+		result = &keelsonv1.DeliveryResult{Error: "the attempt is cancelled"}
 	}
 	if s := d.outbox.sender; result.DeliveredCount > 0 && d.member != nil {
 		if retries := s.engine.dispatcher.FindPool(s.records, d.outbox.key.Destination, true); retries != nil {

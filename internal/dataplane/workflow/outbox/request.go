@@ -175,6 +175,7 @@ func (s *Sender) CancelAttempt(key record.OutboxKey) {
 	case sent.IsWaitingToStart:
 		loaded.revokeDelivery()
 	default:
+		sent.isAttemptCancelled = true
 		sent.Worker.SendBatch(&keelsonv1.NodeBatch{CancelledIds: []uint64{sent.ID}})
 	}
 }

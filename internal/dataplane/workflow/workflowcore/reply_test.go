@@ -44,6 +44,7 @@ func newRequestFixture(t *testing.T, destinations ...string) *fixture {
 
 func (f *fixture) finishAttempt(sent sentDelivery, result *keelsonv1.DeliveryResult) {
 	result.Id = sent.Id
+	result.CountsAfterCancellation = true
 	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{DeliveryResults: []*keelsonv1.DeliveryResult{result}})
 	f.finishLoads()
 }
@@ -217,6 +218,16 @@ func TestEndOfWorkflowEndsAttemptsAndKeepsResult(t *testing.T) {
 	}
 	testutil.RequireValue(f, "the dead letters", strings.Join(letters, ","), "0 OK authorized 0,1 UNSPECIFIED  0")
 	testutil.RequireValue(f, "the request count", description.RequestCount, 0)
+}
+
+func TestDeadLetterStoresNoUnmarkedResultOfCancelledAttempt(t *testing.T) {
+	f := newRequestFixture(t, "sink")
+	attempt := f.takeDelivery()
+	f.cancelWorkflow("a")
+	f.finishUnmarkedDelivery(attempt)
+	f.expectNoFurtherWork("aclntw")
+	letter := f.describeWorkflow("a").DeadLetters[0]
+	testutil.RequireValue(f, "the dead letter", formatReply(letter.Reply, letter.Input), "0 UNSPECIFIED  0")
 }
 
 func TestReplyOutlivesDeletion(t *testing.T) {

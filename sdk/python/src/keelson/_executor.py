@@ -297,13 +297,13 @@ class Executor:
             if deadline is not None and (time.monotonic() >= deadline or _has_deadline_passed(delivery)):
                 raise FencedError("the request has timed out before its attempt")
             output = check_result(sink(effect))
+            if cancellation.event.is_observed:
+                raise FencedError("the sink may have returned because the delivery is cancelled")
             if deadline is not None:
                 encoded = encode_output(output)
                 if len(encoded) > _MAX_OUTPUT_BYTES:
                     raise ValueError(f"output is {len(encoded)} bytes; the limit is {_MAX_OUTPUT_BYTES} bytes")
                 result.output = encoded
-            elif cancellation.event.is_observed:
-                raise FencedError("the sink may have returned because the delivery is cancelled")
             result.delivered_count += 1
             if time.monotonic() - start_time >= _DELIVERY_REPORT_INTERVAL_SECONDS:
                 return
