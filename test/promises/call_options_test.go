@@ -43,7 +43,7 @@ func findCreationTime(key *keyHistory) time.Duration {
 		if definite == nil || definite.Result.Code != codeOK || current.Request.WorkflowID == "" || parseDelay(current.Request) > 0 {
 			continue
 		}
-		if current.Request.Method == applyMethod || current.Request.RequireExisting || decodeJSON[accountState](definite.Result.Output).StepCount > 0 {
+		if current.Request.Method == applyMethod || decodeJSON[accountState](definite.Result.Output).StepCount > 0 {
 			creationTime = min(creationTime, definite.End)
 		}
 	}
