@@ -149,7 +149,10 @@ func (f *fixture) cycleSettings(l *load, random *rand.Rand) {
 	pause := interval{Start: readMonotonicClock()}
 	sleepRandomly(random, time.Second)
 	pause.End = readMonotonicClock()
-	l.record.Pauses = append(l.record.Pauses, pause)
+	// After a failure of the test, retryCommand has not paused the workflows.
+	if !f.t.Failed() {
+		l.record.Pauses = append(l.record.Pauses, pause)
+	}
 	f.retryCommand("table", "resume-workflows", "default")
 	sleepRandomly(random, 3*time.Second)
 }
