@@ -50,6 +50,8 @@ type Config struct {
 	Logger      *slog.Logger
 	MemoryBytes int64
 	CoreCount   int
+	// GetWALState returns the position of the next record, and the size of the WAL at which a log hold ends.
+	GetWALState func() (end, retentionBytes uint64)
 	// PostToShard runs action in the shard of a partition, now or later. Actions keep their order.
 	PostToShard       func(partitionID id.Partition, action func(*shard.Shard))
 	GetClient         func() (*client.Client, error)

@@ -23,6 +23,8 @@ const (
 	maxIncompleteProgress = 0.999
 	// A task that has written and verified less than minSavedBytes is cheaper to repeat than to save.
 	minSavedBytes = 256 << 10
+	// A slice ends early once the WAL has grown by one part in slicesPerRetention of --log-retention.
+	slicesPerRetention = 8
 )
 
 // upload is a task that adds to the objects of its partition.
@@ -30,6 +32,8 @@ type upload struct {
 	*task
 	buffers  *transferBuffers
 	deadline time.Time
+	// walStart is the end of the node's WAL at the start of the task.
+	walStart uint64
 	list     *wire.ObjectList
 	// lastEntry is the last entry that list covers. Both stay consistent after an error.
 	lastEntry *wire.EntryIdentity
@@ -58,6 +62,7 @@ func (t *task) uploadSlice(ctx context.Context) error {
 	// The log hold must be renewed even if no coordinator reaches its second round.
 	t.request.UploadsLog = t.request.UploadsLog || saved != nil
 	u := &upload{task: t, list: list, lastEntry: previous.GetLastEntry(), verifiedFraction: previous.GetVerifiedFraction()}
+	u.walStart, _ = t.service.config.GetWALState()
 	next := &wire.PartitionBackup{Objects: previous.GetObjects()}
 	t.result.Partition = next
 	if err = u.discardIfDamaged(err); err != nil {
@@ -163,7 +168,7 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 	case u.list.Base != nil:
 		err = u.continueReplacement(ctx)
 	}
-	for isDue := true; err == nil && u.list.Base == nil && isDue; isDue = time.Now().Before(u.deadline) {
+	for isDue := true; err == nil && u.list.Base == nil && isDue; isDue = u.mayContinueBase() {
 		err = u.uploadChunk(ctx)
 	}
 	u.result.Progress = 1
@@ -178,6 +183,13 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 	return err
 }
 
+// mayContinueBase reports whether the slice may take another chunk. The partitions upload their logs once in each round, and a
+// log that the WAL has lost by then starts its base again.
+func (u *upload) mayContinueBase() bool {
+	walEnd, retentionBytes := u.service.config.GetWALState()
+	return time.Now().Before(u.deadline) && walEnd-u.walStart < retentionBytes/slicesPerRetention
+}
+
 func (u *upload) isBaseOutdated() bool {
 	base := u.list.Base
 	changedBytes := sumObjectBytes(base.Patches) + sumObjectBytes(u.list.Log)
@@ -187,6 +199,10 @@ func (u *upload) isBaseOutdated() bool {
 
 // restartList begins a base at the end of the log. It inherits the uploaded chunks, so that only changes are uploaded.
 func (u *upload) restartList() (err error) {
+	if u.lastEntry != nil {
+		u.service.config.Logger.Info("the log does not continue a backup's objects; they are compared with the rows",
+			"table", u.table.Name, "partition", u.partitionID.GetIndex())
+	}
 	if u.lastEntry, err = u.holdLog(u.getHolderID(), 0); err != nil {
 		return err
 	}

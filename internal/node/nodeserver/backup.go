@@ -16,6 +16,7 @@ import (
 func (n *node) createBackupService() {
 	n.backups = backupserver.New(backupserver.Config{
 		Logger: n.logger, MemoryBytes: n.config.MemoryBytes, CoreCount: n.coreCount, GetClient: n.getClient,
+		GetWALState: func() (end, retentionBytes uint64) { return n.core.GetWALState() },
 		PostToShard: func(partitionID id.Partition, action func(*shard.Shard)) {
 			n.postToShards(1<<n.findShard(uint64(partitionID)).index, func(runner *shardRunner) { action(runner.shard.Shard) })
 		},

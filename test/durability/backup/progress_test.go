@@ -76,6 +76,33 @@ func TestBackupSkipsBacklogOfSubscription(t *testing.T) {
 	c.requireRestoredItems(url, "restored", items)
 }
 
+// The WAL grows by a quarter of its retention during the upload of each chunk, and so by all of it within a task's 3 s.
+func TestBackupKeepsItsLogWhileWALGrowsQuickly(t *testing.T) {
+	t.Parallel()
+	const retentionMiB = 16
+	server, items := startS3Mock(t), make(itemSet, 600)
+	c := startCluster(t, 1, 3, "--memory", "64MiB", "--log-retention", fmt.Sprint(retentionMiB, "MiB"))
+	url := server.makeURL("repository")
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	orders := c.newTableClient("orders")
+	items.changeItems(t, orders, 1, 16<<10)
+	server.onLargeUpload = func() {
+		for range retentionMiB / 4 {
+			// The upload of a compressed filler is not large.
+			if _, err := orders.Put(t.Context(), "filler", "", make([]byte, 1<<20)); err != nil && t.Context().Err() == nil {
+				t.Error(err)
+			}
+		}
+	}
+	c.createBackup(url, "--table", "orders")
+	for _, node := range c.ListNodes() {
+		if count := strings.Count(string(node.ReadLog()), "the log does not continue a backup's objects"); count > 0 {
+			t.Errorf("%s has started the base again %d times, expected 0", node, count)
+		}
+	}
+	c.requireRestoredItems(url, "restored", items)
+}
+
 func TestStalledUploadsStopNoOtherTable(t *testing.T) {
 	t.Parallel()
 	// With this memory, each of the 3 nodes has 2 transfer slots.
