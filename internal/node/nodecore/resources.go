@@ -28,6 +28,11 @@ func (r *resources) GetLogBytes() uint64 {
 	return uint64(r.log.GetEnd() - first)
 }
 
+// GetWALState returns the position of the next record, and Limits.RetentionBytes. It is goroutine-safe.
+func (r *resources) GetWALState() (end, retentionBytes uint64) {
+	return uint64(r.log.GetEnd()), uint64(r.config.Limits.RetentionBytes)
+}
+
 // scheduleLog keeps a write to the log out of a shard.
 func (r *resources) scheduleLog(writeLog func()) {
 	r.driver.ScheduleTask(QueueMonitor, 0, func() error {
