@@ -358,6 +358,10 @@ func (f *fixture) countIdleSteps(recorded *roundRecord) (stepCount uint64, _ err
 			continue
 		}
 		description, err := f.client.DescribeWorkflow(f.t.Context(), &keelsonv1.DescribeRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key})
+		// A backup can precede the first step. checkRecord reports an absent workflow that has acknowledged one.
+		if errors.Is(err, client.ErrNotFound) {
+			continue
+		}
 		if err != nil || description.InboxCount+description.TimerCount+description.RequestCount+description.UndeliveredEffectCount > 0 {
 			return 0, errors.Join(err, fmt.Errorf("workflow %s is {%v}", key.Key, description))
 		}
