@@ -63,6 +63,8 @@ func (v violations) checkCallOptions(key *keyHistory) {
 		} else if isAbsent && hasStep[current.ID] {
 			v.addViolation(promiseRequireExisting, key, "call %s has created the workflow", current.ID)
 		}
+		// A repeated request ID returns the first result, also after the creation.
+		startsBeforeCreation := slices.ContainsFunc(current.Attempts, func(tried attempt) bool { return tried.Start <= creationTime })
 		for _, tried := range current.Attempts {
 			code := tried.Result.Code
 			hasRunHandler := slices.Contains([]string{codeOK, codeHandlerFailed, codeInvalidArgument}, code)
@@ -73,7 +75,7 @@ func (v violations) checkCallOptions(key *keyHistory) {
 				v.addViolation(promiseReadOnly, key, "read-only call %s of method %s returned %+v", current.ID, body.Method, tried)
 			case body.RequireExisting && isAbsent && hasRunHandler:
 				v.addViolation(promiseRequireExisting, key, "call %s of an absent workflow returned %+v", current.ID, tried)
-			case code == codeNotFound && tried.Start > creationTime:
+			case code == codeNotFound && !startsBeforeCreation:
 				v.addViolation(promiseRequireExisting, key, "call %s returned %+v, but the workflow has existed since %d", current.ID, tried, creationTime)
 			}
 		}

@@ -15,7 +15,9 @@ func newCallOptionsExample() *featureExample {
 	}
 	addCall(e.account, "change", request{Method: applyMethod, ReadOnly: true}, result{Code: codeInvalidArgument})
 	addCall(e.account, "early", request{Method: applyMethod, RequireExisting: true}, result{Code: codeNotFound})
-	e.operations["early"].Attempts[0].Start = 0
+	early := e.operations["early"]
+	early.Attempts = append(early.Attempts, early.Attempts[0])
+	early.Attempts[0].Start = 0
 	addCall(e.register, "absent", request{Method: applyMethod, RequireExisting: true}, result{Code: codeNotFound})
 	addCall(e.register, "initial state", request{Method: queryMethod, ReadOnly: true}, result{Output: encodeJSON(accountState{})})
 
