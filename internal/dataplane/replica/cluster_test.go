@@ -160,7 +160,7 @@ func (n *testNode) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Durati
 }
 func (n *testNode) RaisePeerHighWaterMark(id.Store, id.Position) {}
 func (n *testNode) RecordAppendDelay(id.Node, time.Duration)     {}
-func (n *testNode) RequestWitness()                              { n.witnessRequestCount++ }
+func (n *testNode) RequestWitness(WitnessKind)                   { n.witnessRequestCount++ }
 func (n *testNode) RequestClone(transfer.CloneRequest)           {}
 func (n *testNode) ReportDamage(transfer.DamageReport)           {}
 func (n *testNode) HandleDivergence(id.Partition)                { n.hasDiverged = true }
@@ -273,12 +273,14 @@ func (c *testCluster) runUntilIdle() {
 // witnessWaits commits the marks of all waiting primaries without the usual delay, and reports whether there were any.
 func (c *testCluster) witnessWaits() (hasMarks bool) {
 	for _, node := range c.nodes {
-		if queue := &node.host.Witness; !c.hasManualWitness && (queue.waitCount > 0 || queue.requestTime != 0) {
-			marks := map[Process]id.Position{}
-			queue.requestTime = c.now
-			node.host.Witness.CollectMarks(marks)
-			node.host.Witness.HandleResponse(nil)
-			hasMarks = hasMarks || len(marks) > 0
+		for kind := range node.host.Witness {
+			if queue := &node.host.Witness[kind]; !c.hasManualWitness && (queue.waitCount > 0 || queue.requestTime != 0) {
+				marks := map[Process]id.Position{}
+				queue.requestTime = c.now
+				queue.CollectMarks(marks)
+				queue.HandleResponse(nil)
+				hasMarks = hasMarks || len(marks) > 0
+			}
 		}
 	}
 	return hasMarks

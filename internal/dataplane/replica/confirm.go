@@ -79,7 +79,7 @@ func (c *confirmation) restartRoundTimers() {
 func (c *confirmation) sendRound() {
 	p := c.primary
 	r := p.replica
-	if p.host.Witness.isNeeded() {
+	if p.roundWait.queue.isNeeded() {
 		c.targets = p.members.getVoters()
 	}
 	for index, f := range p.members.followers {
@@ -112,8 +112,8 @@ func (c *confirmation) completeReads() {
 	if len(c.reads) == 0 {
 		return
 	}
-	round := p.witness.limitRound(findAgreed(&p.members, p.members.quorum, c.round, getConfirmedRound))
-	defer p.witness.updateWait()
+	round := p.roundWait.limitRound(findAgreed(&p.members, p.members.quorum, c.round, getConfirmedRound))
+	defer p.roundWait.updateWait()
 	if round < c.reads[0].round {
 		return
 	}

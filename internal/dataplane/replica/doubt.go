@@ -242,7 +242,10 @@ func carriesAdmissionNumber(messageType wire.PeerMessageType) bool {
 // still run on a copy of the store, and the manager seals only the latest.
 func (f *follower) acceptSender(message *wire.PeerMessage) bool {
 	if message.AdmissionNumber > f.admissionNumber {
-		f.admissionNumber, f.marks.reported, f.marks.position = message.AdmissionNumber, progress{}, 0
+		f.admissionNumber = message.AdmissionNumber
+		for kind := range f.marks {
+			f.marks[kind].reported, f.marks[kind].position = 0, 0
+		}
 	}
 	return message.AdmissionNumber == f.admissionNumber || !carriesAdmissionNumber(message.Type)
 }

@@ -97,7 +97,7 @@ type follower struct {
 	isInDoubt  bool
 	// admissionNumber is the highest that the primary has seen for the follower's store.
 	admissionNumber uint64
-	marks           memberMarks
+	marks           [WitnessKindCount]memberMarks
 
 	confirmedRound uint64
 	// awaitedIndex is the last entry that was in flight at a stall, until the probe ends. Those entries may only be slow,
@@ -157,8 +157,9 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 	}
 	f.recordPresence()
 	f.acceptTime = h.now
-	f.marks.reported.raiseTo(progress{index: index})
-	f.marks.position = max(f.marks.position, id.Position(message.DurablePosition))
+	marks := &f.marks[WitnessEntries]
+	marks.reported = max(marks.reported, uint64(index))
+	marks.position = max(marks.position, id.Position(message.DurablePosition))
 	if index > f.match {
 		f.match = index
 		f.deadline = h.now + appendTimeout

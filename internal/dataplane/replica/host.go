@@ -31,8 +31,8 @@ type Environment interface {
 	entrylog.RecordReader
 	// SaveSuffix durably writes suffix to a file and reports whether it has. It blocks, so it is called only outside the shard.
 	SaveSuffix(suffix *wire.Suffix) (isSaved bool)
-	// RequestWitness makes the driver call WitnessQueue.CollectMarks, and HandleResponse once the manager has committed those marks.
-	RequestWitness()
+	// RequestWitness makes the driver call WitnessQueue.CollectMarks, and HandleResponse once the manager has accepted those marks.
+	RequestWitness(kind WitnessKind)
 	// GetSpareBytes returns the size of the entries that a full disk can still store.
 	GetSpareBytes() uint64
 	// GetClusterClock returns the node's clock for the monotonic time of SetTime, which may be nil.
@@ -90,7 +90,7 @@ type Statistics struct {
 // Host holds the replicas of one shard of a node. It is not safe for concurrent use. The driver calls SetTime, then
 // any number of handlers, then Flush.
 type Host struct {
-	Witness WitnessQueue
+	Witness [WitnessKindCount]WitnessQueue
 
 	writeShares fairshare.Tracker
 
@@ -168,7 +168,9 @@ func NewHost(config Config) *Host {
 		congested:    map[id.Node]bool{},
 		absent:       absentReplicas{doubts: map[id.Partition]absentDoubt{}},
 	}
-	h.Witness.host = h
+	for kind := range WitnessKindCount {
+		h.Witness[kind].host, h.Witness[kind].kind = h, kind
+	}
 	h.transfers = transfer.NewHost(transfer.Config{
 		Environment: config.Environment, Store: config.Store, DamageLog: config.DamageLog, PollDamage: h.PollDamage,
 		ChunkBytes: config.ChunkBytes, MaxChunkBytes: config.MaxChunkBytes, EncoderPool: config.EncoderPool,
@@ -201,7 +203,9 @@ func (h *Host) Flush() {
 	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
-	h.Witness.flushWaits()
+	for kind := range h.Witness {
+		h.Witness[kind].flushWaits()
+	}
 }
 
 // HandleDurable reports that every WAL record before position is synced.
@@ -228,8 +232,13 @@ func (h *Host) HandleDurable(position id.Position) {
 
 // GetDeadline returns the monotonic time of the next Tick, or 0 if the Host is idle.
 func (h *Host) GetDeadline() time.Duration {
-	witnessDeadline := h.Witness.getDeadline()
-	return min(cmp.Or(h.deadline, witnessDeadline), cmp.Or(witnessDeadline, h.deadline))
+	deadline := h.deadline
+	for kind := range h.Witness {
+		if witnessDeadline := h.Witness[kind].getDeadline(); witnessDeadline != 0 {
+			deadline = min(cmp.Or(deadline, witnessDeadline), witnessDeadline)
+		}
+	}
+	return deadline
 }
 
 // Tick runs the timers that are due.

@@ -70,7 +70,8 @@ type Primary struct {
 	isolation    isolation
 	throttle     writeThrottle
 	confirmation confirmation
-	witness      witnessWait
+	entryWait    witnessWait
+	roundWait    witnessWait
 	clock        primaryClock
 	scrubVote    *scrubVote
 	verification transfer.Verification
@@ -107,7 +108,8 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	p.voterSetHash = hashVoterSet(command.NewVoters)
 	p.confirmation.primary, p.discarder.primary, p.splitter.primary, p.isolation.primary = p, p, p, p
 	// Most terms follow the failure of a voter, so the first entry waits for none.
-	p.witness = witnessWait{primary: p, indexLag: lag{awaited: uint64(p.changeIndex), deadline: h.now}}
+	p.entryWait = witnessWait{primary: p, queue: &h.Witness[WitnessEntries], awaited: uint64(p.changeIndex), lagDeadline: h.now}
+	p.roundWait = witnessWait{primary: p, queue: &h.Witness[WitnessRounds]}
 	r.setRole(rolePrimary)
 	r.primary = p
 	p.updateLoaderHorizon()
@@ -170,13 +172,13 @@ func (p *Primary) addUnappliedBytes(byteCount int) {
 // quorum holds can still lose against a higher number in a later Seal.
 func (p *Primary) advanceCommit() {
 	r := p.replica
-	agreed := p.witness.limitIndex(findAgreed(&p.members, p.members.quorum, r.durableIndex, getMatch))
+	agreed := p.entryWait.limitIndex(findAgreed(&p.members, p.members.quorum, r.durableIndex, getMatch))
 	if agreed < p.changeIndex {
-		p.witness.updateWait()
+		p.entryWait.updateWait()
 		return
 	}
 	r.commit = max(r.commit, agreed)
-	p.witness.updateWait()
+	p.entryWait.updateWait()
 	r.stable = max(r.stable, min(r.getStableLimit(), findAgreed(&p.members, p.members.quorum, r.durableIndex, getConsistentMatch)))
 	r.retain = r.durableIndex
 	for _, f := range p.members.followers {
@@ -301,7 +303,8 @@ func (p *Primary) stopServing() {
 	p.addUnappliedBytes(-p.unappliedBytes)
 	p.replica.log.EvictThrough(&p.host.entryCache, p.replica.getApplied())
 	p.verification.Stop()
-	p.witness.endWait()
+	p.entryWait.endWait()
+	p.roundWait.endWait()
 	p.stopServices(primaryStopped)
 }
 
@@ -349,7 +352,7 @@ func (p *Primary) handleTick() {
 	if lacksSpace {
 		p.confirmation.probeQuorum()
 	}
-	if (p.areWritesStalled() && !lacksSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse && !p.witness.isManagerLate() {
+	if (p.areWritesStalled() && !lacksSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse && !p.isManagerLate() {
 		p.nextStallResponse = h.now + stallResponseInterval
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
 		p.widenQuorumProbe()
@@ -382,7 +385,7 @@ func (p *Primary) handleResponse(from partition.Address, message *wire.PeerMessa
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED:
 		f.confirmedRound = max(f.confirmedRound, message.Round)
-		f.marks.reported.raiseTo(progress{round: message.Round})
+		f.marks[WitnessRounds].reported = max(f.marks[WitnessRounds].reported, message.Round)
 		p.confirmation.completeReads()
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED:
 		f.handleAccepted(message)

@@ -28,55 +28,47 @@ type Process struct {
 	AdmissionNumber uint64
 }
 
-// progress is a log index and a confirmation round of one term.
-type progress struct {
-	index id.Index
-	round uint64
-}
+// WitnessKind separates the waits of writes from those of reads, which need no write of the manager.
+type WitnessKind int
 
-func (p progress) covers(other progress) bool {
-	return p.index >= other.index && p.round >= other.round
-}
+// The progress of WitnessEntries is a log index, and that of WitnessRounds a confirmation round.
+const (
+	WitnessEntries WitnessKind = iota
+	WitnessRounds
+	WitnessKindCount
+)
 
-func (p *progress) raiseTo(other progress) {
-	p.index, p.round = max(p.index, other.index), max(p.round, other.round)
-}
-
-// memberMarks relates the progress of a member to the high-water mark of its store.
+// memberMarks relates one kind of a member's progress in a term to the high-water mark of its store.
 type memberMarks struct {
-	// reported is what the member's latest process has answered, and position is a durable position that covers it.
-	reported progress
+	// reported is what the member's latest process has answered, and position is a durable position that covers it. A round has none.
+	reported uint64
 	position id.Position
 	// requested is reported at the time of the open request, when the member's process had requestedAdmission.
-	requested          progress
-	requestedAdmission uint64
-	// witnessed is the highest progress whose mark the manager has committed.
-	witnessed progress
+	requested, requestedAdmission uint64
+	// witnessed is the highest progress whose mark the manager has accepted.
+	witnessed uint64
 }
 
-// lag tracks how long the last voter has been behind a quorum, in the log or in the confirmation rounds.
-type lag struct {
-	// awaited is the quorum's progress at the start of the lag. A voter that lacks it is late from deadline on.
-	awaited  uint64
-	deadline time.Duration
-}
-
-// witnessWait is a primary's wait for the last voters or the witness.
+// witnessWait is a primary's wait of one kind for the last voters or the witness.
 type witnessWait struct {
 	primary *Primary
+	queue   *WitnessQueue
 	own     memberMarks
 	// agreed is the progress of a quorum, and requested its value at the open request.
-	agreed, requested  progress
-	indexLag, roundLag lag
+	agreed, requested uint64
+	// awaited is agreed at the time since which the last voter has been behind. A voter that lacks it is late from lagDeadline on.
+	awaited     uint64
+	lagDeadline time.Duration
 	// deadline is the time from which the primary needs the witness, or 0 without a wait. It does not precede retryTime.
 	deadline, retryTime time.Duration
 	// isQueued is true while WitnessQueue.waits lists the wait.
 	isQueued bool
 }
 
-// WitnessQueue merges the waits of a Host into one request at a time.
+// WitnessQueue merges the waits of one kind of a Host into one request at a time.
 type WitnessQueue struct {
 	host *Host
+	kind WitnessKind
 	// waits can include ended ones. waitCount is the number of the others.
 	waits     []*witnessWait
 	waitCount int
@@ -88,8 +80,8 @@ type WitnessQueue struct {
 	responseTime, previousDuration time.Duration
 	// requested holds the waits of the open request.
 	requested []*witnessWait
-	// Moving averages of the time for the witness's answer, and for that of a quorum to an entry and to a round.
-	meanRequestDuration, meanEntryDuration, meanRoundDuration time.Duration
+	// Moving averages of the time for the witness's answer, and for that of a quorum.
+	meanRequestDuration, meanQuorumDuration time.Duration
 }
 
 func (q *WitnessQueue) isNeeded() bool {
@@ -102,17 +94,17 @@ func addDurationSample(mean *time.Duration, duration time.Duration) {
 
 // updateLag starts a new lag once every voter has ended the previous one. Other progress keeps the deadline, so that a voter
 // that is down or always behind causes no further delay.
-func (q *WitnessQueue) updateLag(l *lag, agreed, unanimous uint64, meanQuorumDuration time.Duration) {
-	if unanimous >= l.awaited {
-		delay := min(max(witnessDelayFactor*meanQuorumDuration, q.meanRequestDuration, MinWitnessDelay), maxWitnessDelay)
-		l.awaited, l.deadline = agreed, q.host.now+delay
+func (w *witnessWait) updateLag(unanimous uint64) {
+	if q := w.queue; unanimous >= w.awaited {
+		delay := min(max(witnessDelayFactor*q.meanQuorumDuration, q.meanRequestDuration, MinWitnessDelay), maxWitnessDelay)
+		w.awaited, w.lagDeadline = w.agreed, q.host.now+delay
 	}
 }
 
 // limitIndex takes the index that a quorum holds, and returns the highest one that may commit.
 func (w *witnessWait) limitIndex(agreed id.Index) id.Index {
 	p := w.primary
-	r, q := p.replica, &p.host.Witness
+	r, q := p.replica, w.queue
 	if !q.isNeeded() {
 		return agreed
 	}
@@ -120,65 +112,57 @@ func (w *witnessWait) limitIndex(agreed id.Index) id.Index {
 	answerable := min(agreed, r.durableIndex)
 	if answerable < p.changeIndex {
 		answerable = 0
-	} else if answerable > w.agreed.index && answerable == r.log.GetLastIndex() && p.state != primaryStarting {
-		addDurationSample(&q.meanEntryDuration, p.host.now-r.log.GetAppendTime())
+	} else if uint64(answerable) > w.agreed && answerable == r.log.GetLastIndex() && p.state != primaryStarting {
+		addDurationSample(&q.meanQuorumDuration, p.host.now-r.log.GetAppendTime())
 	}
-	w.agreed.index = answerable
+	w.agreed = uint64(answerable)
 	unanimous := findUnanimous(&p.members, r.durableIndex, getMatch)
-	q.updateLag(&w.indexLag, uint64(answerable), uint64(unanimous), q.meanEntryDuration)
-	return max(unanimous, min(agreed, findAgreed(&p.members, p.members.quorum, w.own.witnessed.index, getWitnessedIndex)))
+	w.updateLag(uint64(unanimous))
+	return max(unanimous, min(agreed, findAgreed(&p.members, p.members.quorum, id.Index(w.own.witnessed), getWitnessedIndex)))
 }
 
 // limitRound takes the round that a quorum has confirmed, and returns the highest one whose reads may complete.
 func (w *witnessWait) limitRound(agreed uint64) uint64 {
 	p := w.primary
-	c, q := &p.confirmation, &p.host.Witness
+	c, q := &p.confirmation, w.queue
 	if !q.isNeeded() {
 		return agreed
 	}
-	if agreed > w.agreed.round && agreed == c.round {
-		addDurationSample(&q.meanRoundDuration, p.host.now-c.roundTime)
+	if agreed > w.agreed && agreed == c.round {
+		addDurationSample(&q.meanQuorumDuration, p.host.now-c.roundTime)
 	}
-	w.agreed.round = agreed
+	w.agreed = agreed
 	unanimous := findUnanimous(&p.members, c.round, getConfirmedRound)
-	q.updateLag(&w.roundLag, agreed, unanimous, q.meanRoundDuration)
-	return max(unanimous, findAgreed(&p.members, p.members.quorum, w.own.witnessed.round, getWitnessedRound))
+	w.updateLag(unanimous)
+	return max(unanimous, findAgreed(&p.members, p.members.quorum, w.own.witnessed, getWitnessedRound))
 }
 
-func getWitnessedIndex(f *follower) id.Index { return f.marks.witnessed.index }
+func getWitnessedIndex(f *follower) id.Index { return id.Index(f.marks[WitnessEntries].witnessed) }
 
-func getWitnessedRound(f *follower) uint64 { return f.marks.witnessed.round }
+func getWitnessedRound(f *follower) uint64 { return f.marks[WitnessRounds].witnessed }
 
 // getCompleted returns the progress for which no request waits.
-func (w *witnessWait) getCompleted() progress {
-	completed := progress{w.primary.replica.commit, math.MaxUint64}
-	if reads := w.primary.confirmation.reads; len(reads) > 0 {
-		completed.round = reads[0].round - 1
+func (w *witnessWait) getCompleted() uint64 {
+	if w.queue.kind == WitnessEntries {
+		return uint64(w.primary.replica.commit)
 	}
-	return completed
+	if reads := w.primary.confirmation.reads; len(reads) > 0 {
+		return reads[0].round - 1
+	}
+	return math.MaxUint64
 }
 
 // updateWait follows each use of limitIndex or limitRound.
 func (w *witnessWait) updateWait() {
-	completed := w.getCompleted()
-	switch {
-	case completed.covers(w.agreed) || w.primary.state == primaryStopped:
+	if w.getCompleted() >= w.agreed || w.primary.state == primaryStopped {
 		w.endWait()
-	case completed.round >= w.agreed.round:
-		w.setDeadline(w.indexLag.deadline)
-	case completed.index >= w.agreed.index:
-		w.setDeadline(w.roundLag.deadline)
-	default:
-		w.setDeadline(min(w.indexLag.deadline, w.roundLag.deadline))
+		return
 	}
-}
-
-func (w *witnessWait) setDeadline(deadline time.Duration) {
-	queue := &w.primary.host.Witness
+	queue := w.queue
 	if w.deadline == 0 {
 		queue.waitCount++
 	}
-	w.deadline = max(deadline, w.retryTime)
+	w.deadline = max(w.lagDeadline, w.retryTime)
 	if !w.isQueued {
 		w.isQueued = true
 		queue.waits = append(queue.waits, w)
@@ -189,14 +173,18 @@ func (w *witnessWait) setDeadline(deadline time.Duration) {
 func (w *witnessWait) endWait() {
 	if w.deadline != 0 {
 		w.deadline = 0
-		w.primary.host.Witness.waitCount--
+		w.queue.waitCount--
 	}
+}
+
+func (p *Primary) isManagerLate() bool {
+	return p.entryWait.isManagerLate() || p.roundWait.isManagerLate()
 }
 
 // isManagerLate reports whether a request that the manager has not answered explains a stall. Another primary would need the
 // same answer. The node's previous request counts too, because the primary has waited behind it, unless its marks were refused.
 func (w *witnessWait) isManagerLate() bool {
-	now, q := w.primary.host.now, &w.primary.host.Witness
+	now, q := w.primary.host.now, w.queue
 	if w.deadline == 0 || q.requestTime == 0 {
 		return false
 	}
@@ -239,7 +227,7 @@ func (q *WitnessQueue) flushWaits() {
 	}
 	if q.removeEndedWaits(); q.deadline != 0 && h.now >= q.deadline {
 		q.requestTime = h.now
-		h.environment.RequestWitness()
+		h.environment.RequestWitness(q.kind)
 	}
 }
 
@@ -251,10 +239,12 @@ func (q *WitnessQueue) CollectMarks(marks map[Process]id.Position) {
 	for _, w := range q.requested {
 		p := w.primary
 		w.requested = w.agreed
-		w.own.reported, w.own.position = progress{p.replica.durableIndex, p.confirmation.round}, h.durable
+		if w.own.reported = p.confirmation.round; q.kind == WitnessEntries {
+			w.own.reported, w.own.position = uint64(p.replica.durableIndex), h.durable
+		}
 		w.own.addMark(marks, Process{q.getOwnPeer(), h.admissionNumber})
 		for _, f := range p.members.followers {
-			f.marks.addMark(marks, Process{f.Peer, f.admissionNumber})
+			f.marks[q.kind].addMark(marks, Process{f.Peer, f.admissionNumber})
 		}
 	}
 }
@@ -264,13 +254,13 @@ func (q *WitnessQueue) getOwnPeer() partition.Peer {
 }
 
 func (m *memberMarks) addMark(marks map[Process]id.Position, process Process) {
-	if !m.witnessed.covers(m.reported) {
+	if m.witnessed < m.reported {
 		m.requested, m.requestedAdmission = m.reported, process.AdmissionNumber
 		marks[process] = max(marks[process], m.position)
 	}
 }
 
-// HandleResponse reports that the manager has committed the marks of CollectMarks, except those of refused.
+// HandleResponse reports that the manager has accepted the marks of CollectMarks, except those of refused.
 func (q *WitnessQueue) HandleResponse(refused []Process) {
 	q.responseTime, q.previousDuration = q.host.now, q.host.now-q.requestTime
 	addDurationSample(&q.meanRequestDuration, q.previousDuration)
@@ -285,32 +275,36 @@ func (q *WitnessQueue) HandleResponse(refused []Process) {
 
 func (m *memberMarks) finishRequest(peer partition.Peer, refused []Process) {
 	if !slices.Contains(refused, Process{peer, m.requestedAdmission}) {
-		m.witnessed.raiseTo(m.requested)
+		m.witnessed = max(m.witnessed, m.requested)
 	}
-	m.requested = progress{}
+	m.requested = 0
 }
 
 func (w *witnessWait) handleResponse(refused []Process) {
-	p := w.primary
-	w.own.finishRequest(p.host.Witness.getOwnPeer(), refused)
+	p, kind := w.primary, w.queue.kind
+	w.own.finishRequest(w.queue.getOwnPeer(), refused)
 	for _, f := range p.members.followers {
-		f.marks.finishRequest(f.Peer, refused)
+		f.marks[kind].finishRequest(f.Peer, refused)
 	}
-	p.advanceCommit()
-	p.confirmation.completeReads()
-	if w.deadline == 0 || w.getCompleted().covers(w.requested) {
+	if kind == WitnessEntries {
+		p.advanceCommit()
+	} else {
+		p.confirmation.completeReads()
+	}
+	if w.deadline == 0 || w.getCompleted() >= w.requested {
 		return
 	}
 	// A voter has restarted since it answered, so its present process must answer again.
 	w.retryTime = p.host.now + witnessRetryDelay
 	w.updateWait()
 	for _, f := range p.members.followers {
-		if f.marks.witnessed.index < min(f.match, w.requested.index) {
+		if kind == WitnessRounds {
+			f.confirmedRound = min(f.confirmedRound, getWitnessedRound(f))
+		} else if getWitnessedIndex(f) < min(f.match, id.Index(w.requested)) {
 			f.sendIndexes(true)
 		}
-		f.confirmedRound = min(f.confirmedRound, f.marks.witnessed.round)
 	}
-	if len(p.confirmation.reads) > 0 {
+	if kind == WitnessRounds {
 		p.confirmation.sendRound()
 	}
 }

@@ -104,6 +104,7 @@ type Member struct {
 	sender   sender
 
 	creation creation
+	round    leadershipRound
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
 	// promotionIndex is the leader's applied index of at most promotionInterval ago.
@@ -198,6 +199,7 @@ func (m *Member) Flush(now time.Duration) {
 		}
 	}
 	m.doubt.resolveDoubt()
+	m.maybeFinishRound()
 }
 
 func (m *Member) dispatchRaftMessage(message *raftpb.Message) {

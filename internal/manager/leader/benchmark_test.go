@@ -32,6 +32,8 @@ const benchmarkNodeCount, benchmarkRackCount = 1000, 25
 
 func (c *benchmarkCluster) Propose(command []byte) { c.proposals = append(c.proposals, command) }
 
+func (c *benchmarkCluster) ConfirmLeadership(done func()) { done() }
+
 func (c *benchmarkCluster) SendCommands(_ id.Node, replicaCommands *wire.ReplicaCommands) {
 	_, err := replicaCommands.MarshalVT()
 	testutil.RequireNoError(c.b, err)

@@ -82,6 +82,8 @@ func (c *fakeCluster) addNodes(count, rackCount int) {
 
 func (c *fakeCluster) Propose(command []byte) { c.proposals = append(c.proposals, command) }
 
+func (c *fakeCluster) ConfirmLeadership(done func()) { c.deliveries = append(c.deliveries, done) }
+
 func (c *fakeCluster) SendCommands(node id.Node, replicaCommands *wire.ReplicaCommands) {
 	n := c.nodesByID[node]
 	c.replicaCommands = append(c.replicaCommands, replicaCommands.ReplicaCommands...)

@@ -197,6 +197,13 @@ type leaderOutput struct{ *Member }
 
 func (o leaderOutput) Propose(command []byte) { o.consensus.Propose(command) }
 
+func (o leaderOutput) ConfirmLeadership(done func()) {
+	o.consensus.ConfirmLeadership(func() {
+		o.hasNewInput = true
+		done()
+	})
+}
+
 func (o leaderOutput) SendCommands(node id.Node, replicaCommands *wire.ReplicaCommands) {
 	o.sendToNode(node, &wire.ControlMessage{ReplicaCommands: replicaCommands})
 }

@@ -64,6 +64,9 @@ type Output interface {
 	// Propose appends command to the manager's log, but only while the Leader's term lasts. It must not forward
 	// command to another member.
 	Propose(command []byte)
+	// ConfirmLeadership calls done later, once it is certain that no other Leader had begun at the time of the call. It needs
+	// no write. The next call follows done.
+	ConfirmLeadership(done func())
 	SendCommands(node id.Node, replicaCommands *wire.ReplicaCommands)
 }
 

@@ -101,8 +101,6 @@ type Host interface {
 	SetClusterClock(clock *clustertime.Clock)
 	// SetRepairRate takes HeartbeatResponse.RepairRate.
 	SetRepairRate(bytesPerSecond uint64)
-	// HandleWitnessResponse follows each WitnessCall.SendRequest once.
-	HandleWitnessResponse(response *wire.WitnessResponse)
 	// GetPeerHighWaterMark returns the highest durable position that store has acknowledged.
 	GetPeerHighWaterMark(store id.Store) id.Position
 	DeleteQuarantinedStore(store id.Store)

@@ -69,7 +69,7 @@ func (h *testHost) DeleteQuarantinedStore(id.Store)           {}
 func (h *testHost) Stop(err error)                            { h.stopErr = err }
 func (h *testHost) StopReplicas()                             { h.calls = append(h.calls, "stop replicas") }
 func (h *testHost) RaiseDoubtLevel(wire.DoubtLevel)           {}
-func (h *testHost) HandleWitnessResponse(response *wire.WitnessResponse) {
+func (h *testHost) recordWitnessResponse(response *wire.WitnessResponse) {
 	h.witnessResponses = append(h.witnessResponses, response)
 }
 

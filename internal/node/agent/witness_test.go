@@ -12,7 +12,7 @@ func isWitnessRequest(message *wire.ControlMessage) bool { return message.Witnes
 
 func TestWitnessRequestIsRepeatedUntilLeaderAnswersIt(t *testing.T) {
 	h := startActiveHost()
-	h.Witness.SendRequest(h.now, []*wire.WitnessMark{{NodeId: selfID}})
+	h.Witness.SendRequest(h.now, []*wire.WitnessMark{{NodeId: selfID}}, h.recordWitnessResponse)
 	h.runFor(time.Second)
 	testutil.RequireValue(t, "the number of requests to the first leader", h.countSent("m1", isWitnessRequest), 3)
 	h.receiveFromLeader("m3", generation, 2, &wire.ControlMessage{})
@@ -28,7 +28,7 @@ func TestWitnessRequestIsRepeatedUntilLeaderAnswersIt(t *testing.T) {
 	receiveResponse(h.incarnation, 1)
 	h.runFor(time.Second)
 	testutil.RequireValue(t, "the number of requests after the response", h.countSent("m3", isWitnessRequest), 1)
-	h.Witness.SendRequest(h.now, []*wire.WitnessMark{{NodeId: selfID}})
+	h.Witness.SendRequest(h.now, []*wire.WitnessMark{{NodeId: selfID}}, h.recordWitnessResponse)
 	receiveResponse(h.incarnation, 1)
 	testutil.RequireValue(t, "the number of responses", len(h.witnessResponses), 1)
 }

@@ -20,6 +20,8 @@ type controlState struct {
 	// mutex is the agent's lock. Nothing blocks or enters a shard under it.
 	mutex sync.Mutex
 	agent *agent.Agent
+	// afterUnlock holds the effects that the holder of mutex runs once it has released it.
+	afterUnlock []func()
 }
 
 func (n *Node) createAgent() error {
@@ -59,8 +61,13 @@ func (n *Node) GetAgent() *agent.Agent { return n.control.agent }
 // RunOnAgent runs action under the agent's lock, with the monotonic time.
 func (n *Node) RunOnAgent(action func(a *agent.Agent, now time.Duration)) {
 	n.control.mutex.Lock()
-	defer n.control.mutex.Unlock()
 	action(n.control.agent, n.driver.GetTime())
+	afterUnlock := n.control.afterUnlock
+	n.control.afterUnlock = nil
+	n.control.mutex.Unlock()
+	for _, effect := range afterUnlock {
+		effect()
+	}
 }
 
 // SendResponses sends replicaResponses to the manager leader and does not retain the slice.

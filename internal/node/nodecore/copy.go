@@ -48,6 +48,9 @@ const (
 	// the usual one for controlLifetime, if it is higher, but by at most maxControlBuckets, which is a factor of 2.
 	negligibleRate, controlLifetime       = 2 * minCopyRate, time.Minute
 	minControlRequests, maxControlBuckets = 500, 4
+	// A request without its last voter waits for the node's open witness request and then for its own, whatever the copies do.
+	// The limit of a slow request rises by that many of the shortest ones, until witnessMemory has passed without any.
+	witnessRequestFactor, witnessMemory = 2, time.Second
 	// defaultUsualLatency applies until there is such an interval.
 	defaultUsualLatency = 10 * time.Millisecond
 )
@@ -92,6 +95,28 @@ type latencyState struct {
 	control         latencyHistogram
 	controlBucket   int
 	controlDeadline time.Duration
+	// minWitnessDuration is that of the shortest witness request since the last gap of witnessMemory. witnessDelay is
+	// wire.WitnessResponse.Delay of the latest one. Both apply until witnessDeadline.
+	minWitnessDuration, witnessDelay, witnessDeadline time.Duration
+}
+
+// recordWitnessResponse takes the duration of a witness request on which requests of class have waited.
+func (p *copyPacer) recordWitnessResponse(now time.Duration, class RequestClass, duration, delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	s := &p.classes[class]
+	if now >= s.witnessDeadline || duration < s.minWitnessDuration {
+		s.minWitnessDuration = duration
+	}
+	s.witnessDelay, s.witnessDeadline = delay, now+witnessMemory
+}
+
+// getWitnessMargin returns the part of the wait for the witness that copies do not explain.
+func (s *latencyState) getWitnessMargin(now time.Duration) time.Duration {
+	if now >= s.witnessDeadline {
+		return 0
+	}
+	return witnessRequestFactor*s.minWitnessDuration + s.witnessDelay
 }
 
 // reserveBandwidth is replica.Environment.ReserveCopyBandwidth.
@@ -148,7 +173,7 @@ func (p *copyPacer) measureSlowPercents(now time.Duration) (slowPercent, distres
 			p.isStarting = true
 		}
 		hasRequests = hasRequests || totals.countSince(&state.periodTotals, 0) > 0
-		slowBucket := findLatencyBucket(getBucketStart(state.getReferenceBucket(now)+slowBucketCount+1)+slowMargin) + 1
+		slowBucket := findLatencyBucket(getBucketStart(state.getReferenceBucket(now)+slowBucketCount+1)+slowMargin+state.getWitnessMargin(now)) + 1
 		slowPercent = max(slowPercent, measurePercent(slowBucket))
 		distressPercent = max(distressPercent, measurePercent(max(slowBucket, findLatencyBucket(distressLatency))))
 		state.periodTotals = totals

@@ -26,7 +26,7 @@ const (
 	QueueMonitor
 	// QueueCleanup reads quarantined stores and deletes files.
 	QueueCleanup
-	// QueueWitness passes the shards' requests for the witness to the agent, and the responses back. Its tasks use no disk.
+	// QueueWitness passes the shards' requests for the witness to the agent. Its tasks use no disk.
 	QueueWitness
 	// QueueCount is the number of queues.
 	QueueCount

@@ -43,7 +43,7 @@ type Host struct {
 	// CopyDelay is the result of ReserveCopyBandwidth.
 	CopyDelay time.Duration
 
-	needsWitness bool
+	needsWitness [replica.WitnessKindCount]bool
 	disk         *Disk
 	// durable is the position that the replicas know to be durable.
 	durable id.Position
@@ -93,10 +93,11 @@ func (h *Host) RunUntilIdle() {
 			h.FinishLoad(0)
 		case h.durable < h.disk.getEnd():
 			h.SyncLog()
-		case h.needsWitness:
-			h.needsWitness = false
-			h.Witness.CollectMarks(map[replica.Process]id.Position{})
-			h.Witness.HandleResponse(nil)
+		case slices.Contains(h.needsWitness[:], true):
+			kind := slices.Index(h.needsWitness[:], true)
+			h.needsWitness[kind] = false
+			h.Witness[kind].CollectMarks(map[replica.Process]id.Position{})
+			h.Witness[kind].HandleResponse(nil)
 		case h.NeedsCopyFlush():
 			finishFlush := h.BeginCopyFlush()
 			finishFlush()
@@ -190,7 +191,7 @@ func (e environment) RecordAppendDelay(id.Node, time.Duration)     {}
 func (e environment) RaisePeerHighWaterMark(id.Store, id.Position) {}
 func (e environment) HandleDivergence(id.Partition)                {}
 
-func (e environment) RequestWitness() { e.needsWitness = true }
+func (e environment) RequestWitness(kind replica.WitnessKind) { e.needsWitness[kind] = true }
 
 // RequestClone answers in a load, so that the caller decides when.
 func (e environment) RequestClone(request transfer.CloneRequest) {
