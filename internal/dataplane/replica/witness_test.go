@@ -19,12 +19,20 @@ func startWitnessCluster(t *testing.T) (c *testCluster, primary *testNode) {
 
 func (n *testNode) collectMarks() map[Process]id.Position {
 	marks := map[Process]id.Position{}
-	n.host.Witness.CollectMarks(marks)
+	for kind := range n.host.Witness {
+		if queue := &n.host.Witness[kind]; queue.requestTime != 0 {
+			queue.CollectMarks(marks)
+		}
+	}
 	return marks
 }
 
 func (n *testNode) answerWitnessRequest(refused ...Process) {
-	n.host.Witness.HandleResponse(refused)
+	for kind := range n.host.Witness {
+		if queue := &n.host.Witness[kind]; queue.requestTime != 0 {
+			queue.HandleResponse(refused)
+		}
+	}
 	n.cluster.runUntilIdle()
 }
 
@@ -58,7 +66,7 @@ func TestWitnessCoversOnlyWhatPrecedesItsRequest(t *testing.T) {
 	c.requireOutcome(read, outcomeSucceeded)
 	c.requireOutcome(laterWrite, outcomePending)
 	c.requireOutcome(laterRead, outcomePending)
-	testutil.RequireValue(t, "the number of requests without a second delay", primary.witnessRequestCount, 2)
+	testutil.RequireValue(t, "the number of requests without a second delay", primary.witnessRequestCount, 2*int(WitnessKindCount))
 }
 
 func TestRefusedMarkCountsInNoQuorum(t *testing.T) {
@@ -71,7 +79,7 @@ func TestRefusedMarkCountsInNoQuorum(t *testing.T) {
 		primary.answerWitnessRequest(c.nodes[refusedIndex].getProcess())
 		c.requireOutcome(write, outcomePending)
 		c.requireOutcome(read, outcomePending)
-		testutil.RequireValue(t, "the number of requests before the retry", primary.witnessRequestCount, 1)
+		testutil.RequireValue(t, "the number of requests before the retry", primary.witnessRequestCount, int(WitnessKindCount))
 		c.advanceTime(witnessRetryDelay)
 		primary.collectMarks()
 		primary.answerWitnessRequest()
@@ -113,4 +121,21 @@ func TestWaitBehindPreviousRequestIsNoStallOfPrimary(t *testing.T) {
 		c.requireOutcome(write, outcomePending)
 		testutil.RequireValue(t, "the report of a stall", c.hasReportedStall(), isRefused)
 	}
+}
+
+func TestReadWaitsForNoMarkOfWrite(t *testing.T) {
+	c, primary := startWitnessCluster(t)
+	c.nodes[2].isCutOff = true
+	write, read := c.putValue(0, "a", "1"), c.confirmRead(0)
+	c.advanceTime(MinWitnessDelay)
+	marks, rounds := map[Process]id.Position{}, &primary.host.Witness[WitnessRounds]
+	rounds.CollectMarks(marks)
+	testutil.RequireValue(t, "the number of marks", len(marks), 2)
+	for _, position := range marks {
+		testutil.RequireValue(t, "the position of a round's mark", position, 0)
+	}
+	rounds.HandleResponse(nil)
+	c.runUntilIdle()
+	c.requireOutcome(read, outcomeSucceeded)
+	c.requireOutcome(write, outcomePending)
 }

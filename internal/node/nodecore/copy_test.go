@@ -14,6 +14,8 @@ type pacedNode struct {
 	now, requestTime          time.Duration
 	usualLatency, slowLatency time.Duration
 	harmlessRate              float64
+	// usesWitness makes each read consist of two witness requests.
+	usesWitness bool
 }
 
 func newPacedNode(harmlessRate float64) *pacedNode {
@@ -34,6 +36,9 @@ func (n *pacedNode) runFor(duration time.Duration, isCopying bool) (bytesPerSeco
 		latency := n.usualLatency
 		if isCopying && n.pacer.rate > n.harmlessRate {
 			latency = n.slowLatency
+		}
+		if n.usesWitness {
+			n.pacer.recordWitnessResponse(n.now, RequestRead, latency/2, 0)
 		}
 		n.totals[RequestRead][findLatencyBucket(latency)]++
 		if n.now%maintenanceInterval == 0 {
@@ -91,6 +96,16 @@ func TestLatencyAtLowRateIsNotAttributedToCopy(t *testing.T) {
 	n.usualLatency, n.slowLatency = 24*time.Millisecond, 60*time.Millisecond
 	n.runFor(4*time.Second, true)
 	requireRate(t, n.runFor(10*time.Second, true), 0.7*harmlessRate, harmlessRate)
+}
+
+// The witness has multiplied the latency by 6. A copy above harmlessRate delays the witness too, which must not excuse it.
+func TestWaitForWitnessIsNotAttributedToCopy(t *testing.T) {
+	const harmlessRate = 100 << 20
+	n := newPacedNode(harmlessRate)
+	n.usesWitness, n.usualLatency, n.slowLatency = true, 48*time.Millisecond, 100*time.Millisecond
+	n.runFor(2*time.Second, true)
+	requireRate(t, n.runFor(5*time.Second, true), 0.7*harmlessRate, harmlessRate)
+	requireRate(t, n.runFor(time.Minute, true), 0.7*harmlessRate, harmlessRate)
 }
 
 func TestRepairRateIsFloorUntilRequestsAreInDistress(t *testing.T) {

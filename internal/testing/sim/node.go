@@ -177,7 +177,7 @@ func (n *node) handleDisconnect(peer *machine) {
 }
 
 func (n *node) receiveControl(message *wire.ControlMessage) {
-	n.agent.HandleMessage(n.process.getTime(), message)
+	n.core.RunOnAgent(func(a *agent.Agent, now time.Duration) { a.HandleMessage(now, message) })
 }
 
 // sendRequest sends one attempt of a request, and passes its response, if one arrives, to receive.

@@ -8,10 +8,10 @@ var _ = registerMutants([]mutant{
 		replicaWitnessPath, "return q.host.environment.GetClusterVersion() >= id.ClusterVersion6", "return false",
 	}}},
 	{name: "witness-omits-secondary", test: "TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent", edits: []edit{{
-		"dataplane/replica/follower.go", "f.marks.position = max(f.marks.position, id.Position(message.DurablePosition))", "",
+		"dataplane/replica/follower.go", "marks.position = max(marks.position, id.Position(message.DurablePosition))", "",
 	}}},
 	{name: "witness-omits-primary", test: "TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent", edits: []edit{{
-		replicaWitnessPath, "p.confirmation.round}, h.durable", "p.confirmation.round}, 0",
+		replicaWitnessPath, "uint64(p.replica.durableIndex), h.durable", "uint64(p.replica.durableIndex), 0",
 	}}},
 	{name: "witness-commits-no-mark", test: "TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent", edits: []edit{{
 		managerWitnessPath, "wt.raisedNodes = append(wt.raisedNodes, n)", "",
@@ -20,16 +20,16 @@ var _ = registerMutants([]mutant{
 		managerWitnessPath, " && r.AdmissionNumber == mark.AdmissionNumber", "",
 	}}},
 	{name: "witness-accepts-unreported-process", test: "TestWitnessRefusesProcessWhoseActivationIsUnreported", edits: []edit{{
-		managerWitnessPath, "n.FindHistory(r.StoreId).GetIncarnation() == r.Incarnation", "true",
+		managerWitnessPath, "history.Incarnation == r.Incarnation", "true",
 	}}},
 	{name: "reads-without-witness", test: "TestOriginalOfAdmittedCloneAcknowledgesNoWrite", edits: []edit{{
-		replicaWitnessPath, "w.agreed.round = agreed\n", "if true {\nreturn agreed\n}\n",
+		replicaWitnessPath, "w.agreed = agreed\n", "if true {\nreturn agreed\n}\n",
 	}}},
 	{name: "refused-voter-is-not-asked-again", test: "TestWriteCommitsAfterRestartOfVoterThatHasAcknowledgedIt", edits: []edit{{
 		replicaWitnessPath, "f.sendIndexes(true)", "",
 	}}},
 	{name: "late-manager-replaces-primary", test: "TestQuorumWithoutLastVoterWaitsForManager", edits: []edit{{
-		"dataplane/replica/primary.go", " && !p.witness.isManagerLate()", "",
+		"dataplane/replica/primary.go", " && !p.isManagerLate()", "",
 	}}},
 	{name: "restored-manager-trusts-marks", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
 		"manager/nodes/heartbeat.go", "loadRestartWait(n)", "loadRestartWait(n)\nn.HasCompleteMark = true",
