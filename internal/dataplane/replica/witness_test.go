@@ -105,7 +105,7 @@ func TestWaitBehindPreviousRequestIsNoStallOfPrimary(t *testing.T) {
 	for _, isRefused := range []bool{false, true} {
 		c, primary := startWitnessCluster(t)
 		c.nodes[2].isCutOff = true
-		c.confirmRead(0)
+		c.putValue(0, "a", "0")
 		c.advanceTime(MinWitnessDelay)
 		primary.collectMarks()
 		write := c.putValue(0, "a", "1")

@@ -42,8 +42,10 @@ func (m *Member) sendRound() {
 	}
 	for _, slot := range m.membership.Slots {
 		if slot.Voter && !slices.Contains(m.round.confirmers, slot.MemberId) {
+			// As in Raft's own heartbeats, the commit index exposes a voter that has lost an acknowledged entry.
+			commitIndex := min(m.getMatchIndex(slot.MemberId), m.raft.BasicStatus().GetCommit())
 			m.sender.sendRaftMessage(&raftpb.Message{
-				Type: raftpb.MsgHeartbeat.Enum(), From: &m.id, To: &slot.MemberId, Term: &m.round.term, Context: m.round.context,
+				Type: raftpb.MsgHeartbeat.Enum(), From: &m.id, To: &slot.MemberId, Term: &m.round.term, Commit: &commitIndex, Context: m.round.context,
 			})
 		}
 	}

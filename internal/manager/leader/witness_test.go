@@ -25,8 +25,8 @@ func (n *fakeNode) makeWitnessMark(position uint64) *wire.WitnessMark {
 	return &wire.WitnessMark{NodeId: h.NodeId, StoreId: h.StoreId, AdmissionNumber: h.AdmissionNumber, Position: position}
 }
 
-// A deposed Leader commits nothing, and may not know the latest admissions.
-func TestWitnessAnswersOnlyAfterCommit(t *testing.T) {
+// A deposed Leader has no quorum, and may not know the latest admissions.
+func TestWitnessAnswersOnlyAfterQuorum(t *testing.T) {
 	for _, position := range []uint64{0, 100} {
 		c := startWitnessCluster(t, 3)
 		n, superseded := c.nodes[0], c.nodes[1].makeWitnessMark(position)
@@ -35,12 +35,36 @@ func TestWitnessAnswersOnlyAfterCommit(t *testing.T) {
 		request := &wire.WitnessRequest{Marks: []*wire.WitnessMark{n.makeWitnessMark(position), superseded, {NodeId: 1}}}
 		c.leader.HandleWitnessRequest(c.now, n.getID(), request, func(r *wire.WitnessResponse) { response = r })
 		c.leader.Flush(c.now)
-		testutil.RequireValue(t, "the response before the commit", response, nil)
+		testutil.RequireValue(t, "the response before the quorum", response, nil)
 		c.runUntil(time.Second, "the request is answered", func() bool { return response != nil })
 		testutil.RequireValue(t, "the number of refused marks", len(response.RefusedMarks), 2)
 		testutil.RequireValue(t, "the committed mark", c.state.GetNodeRecord(n.getID()).HighWaterMark, position)
 		testutil.RequireValue(t, "the mark of the refused process", c.state.GetNodeRecord(c.nodes[1].getID()).HighWaterMark, 0)
 	}
+}
+
+func TestWitnessAwaitsCommitOnlyForUncommittedMark(t *testing.T) {
+	c := startWitnessCluster(t, 3)
+	restarted := c.nodes[1]
+	// The admission of a restart is committed, but not its activation.
+	c.killNodes(restarted)
+	c.startNodes(restarted)
+	c.runUntil(time.Minute, "the node is admitted", func() bool { return restarted.heartbeat.Active })
+	c.holdsCommands = true
+	restarted.heartbeat.ActivatedIncarnations = append(restarted.heartbeat.ActivatedIncarnations, restarted.heartbeat.Incarnation)
+	c.sendHeartbeat(restarted)
+	var responses [3]*wire.WitnessResponse
+	for index, mark := range []*wire.WitnessMark{c.nodes[0].makeWitnessMark(0), restarted.makeWitnessMark(0), c.nodes[2].makeWitnessMark(100)} {
+		request := &wire.WitnessRequest{Marks: []*wire.WitnessMark{mark}}
+		c.leader.HandleWitnessRequest(c.now, c.nodes[index].getID(), request, func(r *wire.WitnessResponse) { responses[index] = r })
+	}
+	c.runFor(2 * time.Second)
+	testutil.RequireValue(t, "the answer to a read", responses[0] != nil, true)
+	testutil.RequireValue(t, "the response before the commit of the activation", responses[1], nil)
+	testutil.RequireValue(t, "the response before the commit of the mark", responses[2], nil)
+	c.holdsCommands = false
+	c.runUntil(time.Second, "the requests are answered", func() bool { return responses[1] != nil && responses[2] != nil })
+	testutil.RequireValue(t, "the number of refused marks", len(responses[1].RefusedMarks), 0)
 }
 
 // Every node asks as often as it may, with new marks of eight stores.

@@ -29,6 +29,19 @@ func matchWitnessRequest(_, _ *machine, message any) bool {
 	return control.GetWitnessRequest() != nil
 }
 
+// delayWitnessRequests gives each response the delay of a busy leader, and returns the number of answered requests from then on.
+func (s *script) delayWitnessRequests(delay time.Duration) (requestCount *int) {
+	requestCount = new(int)
+	s.network.rewrite = func(message any) {
+		control, _ := message.(*wire.ControlMessage)
+		if response := control.GetWitnessResponse(); response != nil {
+			response.Delay = int64(delay)
+			*requestCount++
+		}
+	}
+	return requestCount
+}
+
 func matchMessageBetween(first, second *machine) messagePredicate {
 	return func(from, to *machine, _ any) bool {
 		return from == first && to == second || from == second && to == first
@@ -217,6 +230,25 @@ func TestSilentOrStalledVoterDelaysRequestsOnlyBriefly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A second request in each delay would double the delay of all nodes.
+func TestReadsAndWritesShareRequestToBusyLeader(t *testing.T) {
+	const delay, delayCount = 50 * time.Millisecond, 20
+	runScript(t, 3, func(s *script) {
+		s.stopNodes(s.secondaries[1])
+		s.runFor(5 * time.Second)
+		requestCount := s.delayWitnessRequests(delay)
+		var read, write *timedRequest
+		for range 5 * delayCount {
+			read, write = s.startRead(), s.startWrite()
+			s.runFor(delay / 5)
+		}
+		if s.runFor(2 * delay); !read.hasSucceeded() || !write.hasSucceeded() || *requestCount > delayCount*3/2 {
+			s.reportViolation("unshared request: %d requests in %d delays; the last read took %v and the last write %v",
+				*requestCount, delayCount, read.duration, write.duration)
+		}
+	})
 }
 
 // The bounds allow for the admission and promotion.HolderTimeout. A leader that has not heard from the previous process adds

@@ -44,3 +44,27 @@ func TestWitnessModel(t *testing.T) {
 		})
 	}
 }
+
+func TestLeadershipRoundModel(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules    MemberRules
+		expected Violation
+	}{
+		"no fault":                        {MemberRules{}, ""},
+		"restore":                         {MemberRules{RestoresMember: true}, ""},
+		"unseen restore":                  {MemberRules{RestoresMember: true, LosesMarks: true}, StaleAnswer},
+		"unseen restore, against commits": {MemberRules{RestoresMember: true, LosesMarks: true, AcceptsEqualAnswer: true}, ""},
+		"clone":                           {MemberRules{ClonesMember: true}, StaleAnswer},
+		"clone, against commits":          {MemberRules{ClonesMember: true, LosesMarks: true, AcceptsEqualAnswer: true}, ""},
+		"no quorum":                       {MemberRules{NeedsNoQuorum: true, AcceptsEqualAnswer: true}, StaleAnswer},
+		"follower in later term":          {MemberRules{IgnoresTerm: true, AcceptsEqualAnswer: true}, StaleAnswer},
+		"answer to earlier round":         {MemberRules{CountsEarlierAnswer: true, AcceptsEqualAnswer: true}, StaleAnswer},
+	} {
+		t.Run(name, func(t *testing.T) {
+			violation, stateCount := FindStaleAnswer(test.rules)
+			if t.Logf("%d states", stateCount); violation != test.expected {
+				t.Errorf("the violation is %q, expected %q", violation, test.expected)
+			}
+		})
+	}
+}

@@ -22,6 +22,21 @@ var _ = registerMutants([]mutant{
 	{name: "witness-accepts-unreported-process", test: "TestWitnessRefusesProcessWhoseActivationIsUnreported", edits: []edit{{
 		managerWitnessPath, "history.Incarnation == r.Incarnation", "true",
 	}}},
+	{name: "witness-answers-before-commit", test: "TestWitnessAwaitsCommitOnlyForUncommittedMark", testPackage: "manager/leader", edits: []edit{{
+		managerWitnessPath, "!isActiveProcess(record, mark) || ", "",
+	}}},
+	{name: "round-counts-earlier-answer", test: "TestRoundNeedsItsOwnAnswersFromQuorum", testPackage: "manager/consensus", edits: []edit{{
+		"manager/consensus/confirm.go", "bytes.Equal(message.Context, m.round.context)", "!bytes.Equal(message.Context, nil)",
+	}}},
+	{name: "round-needs-no-quorum", test: "TestDeposedLeaderIsNotConfirmed", testPackage: "manager/consensus", edits: []edit{{
+		"manager/consensus/confirm.go", "2*confirmerCount > voterCount", "3*confirmerCount >= voterCount",
+	}}},
+	{name: "reads-never-share-request", test: "TestReadsAndWritesShareRequestToBusyLeader", edits: []edit{{
+		"node/nodecore/witness.go", "w.isDelayed.Store(delay != 0)", "",
+	}}},
+	{name: "reads-wait-for-shared-request", test: "TestReadWithoutLastVoterNeedsNoSpaceOfManager", edits: []edit{{
+		"node/nodecore/witness.go", "len(kinds) > 1", "false",
+	}}},
 	{name: "reads-without-witness", test: "TestOriginalOfAdmittedCloneAcknowledgesNoWrite", edits: []edit{{
 		replicaWitnessPath, "w.agreed = agreed\n", "if true {\nreturn agreed\n}\n",
 	}}},

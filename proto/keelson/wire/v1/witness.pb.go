@@ -21,8 +21,9 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// WitnessRequest asks the leader to commit high-water marks, from cluster version 6 on. A node has one request open, for
-// all of its primaries that have the answers of a quorum but not of every voter.
+// WitnessRequest asks the leader to commit high-water marks, from cluster version 6 on. It serves all of a node's primaries
+// that have the answers of a quorum but not of every voter. A node has one request open for writes, and one for reads,
+// whose positions are 0.
 type WitnessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises within the sender's process. A repeated request keeps it.
@@ -145,7 +146,7 @@ func (x *WitnessMark) GetPosition() uint64 {
 	return 0
 }
 
-// WitnessResponse follows a commit that began after the request arrived.
+// WitnessResponse follows a commit, or a confirmation of the leadership, that began after the request arrived.
 type WitnessResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
