@@ -100,6 +100,8 @@ The new builds still had the [long holds of a shard](fetcher.md#a-rebuild-of-20-
 - **Pacing packets gained nothing.** The guess was that a chunk's burst queues in front of requests. `SO_MAX_PACING_RATE` at twice the rate left the ratios
   at a fixed rate unchanged, perhaps because BBR paces anyway. The commit "Send extents on a paced connection of their own" has it; CUBIC is untested.
 
+The witness later raised the latency of exactly the partitions under repair, and [the controller took that for its own effect](bugs/witness-slowed-repairs.md).
+
 ## Tables and tiny partitions
 
 The queue was one list, so a table of 5 large partitions waited behind 100,000 tiny ones. The table with the fewest learners now goes first. The manager

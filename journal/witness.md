@@ -100,7 +100,7 @@ That is the worst delay for the quarter of the partitions that a lost rack leave
 A failover that needs a rebooted voter beside a dead one took 3.1 s instead of 20.1 s.
 
 **Repairs.** Four one-core nodes under 6,000 ops/s repaired at **30, 55 and 61 MB/s** a node, against 143 in one run without the witness. The run with 55 had a disturbed host. Idle repairs and copies to an added node keep their rate.
-The partitions under repair lack a voter, so their calls need the manager: the median rose from 2 to 6 ms. The copies' rate fell to as low as 8 MB/s, probably because its controller takes that latency for its own effect. No fix was tried.
+The partitions under repair lack a voter, so their calls need the manager: the median rose from 2 to 6 ms. The copies' rate fell to as low as 8 MB/s, probably because its controller takes that latency for its own effect. [That was a part of the cause](bugs/witness-slowed-repairs.md).
 
 **Other scenarios,** one run each, four side by side: an overloaded link, a slow node, a lost zone, distant zones, unequal disks and repeated replacements pass. An overload of the CPU (79% goodput) and hot partitions miss their goals, as they did in some runs before.
 
@@ -109,7 +109,8 @@ The partitions under repair lack a voter, so their calls need the manager: the m
 ## The decision
 
 It stays, and is the default. It closes two losses that no local evidence can, and the manager carried a rack's loss at 600 nodes. Two independent tests then found three gaps and four regressions of availability.
-Six are fixed. [Reads that stop on full manager disks](../README.md#known-issues) and the rate of repairs are open, and each has a fix left to try.
+Six are fixed. [Reads that stop on full manager disks](bugs/full-manager-disks-stop-witnessed-reads.md) and [the rate of repairs](bugs/witness-slowed-repairs.md) are fixed in part.
+A read has since needed no commit, so the figures above overstate its cost beside a dead voter.
 
 ## What failed
 
