@@ -352,7 +352,8 @@ func (p *Primary) handleTick() {
 	if lacksSpace {
 		p.confirmation.probeQuorum()
 	}
-	if (p.areWritesStalled() && !lacksSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse && !p.isManagerLate() {
+	if (p.areWritesStalled() && !lacksSpace || p.AreReadsStalled()) && h.now >= p.nextStallResponse &&
+		!p.entryWait.isManagerLate() && !p.roundWait.isManagerLate() {
 		p.nextStallResponse = h.now + stallResponseInterval
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
 		p.widenQuorumProbe()

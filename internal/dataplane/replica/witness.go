@@ -177,10 +177,6 @@ func (w *witnessWait) endWait() {
 	}
 }
 
-func (p *Primary) isManagerLate() bool {
-	return p.entryWait.isManagerLate() || p.roundWait.isManagerLate()
-}
-
 // isManagerLate reports whether a request that the manager has not answered explains a stall. Another primary would need the
 // same answer. The node's previous request counts too, because the primary has waited behind it, unless its marks were refused.
 func (w *witnessWait) isManagerLate() bool {

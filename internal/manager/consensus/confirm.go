@@ -12,6 +12,9 @@ import (
 // term, so no later term had a leader when the round began. Raft's ReadIndex would also repeat the unacknowledged appends
 // with each round, and a follower with a full disk keeps the response to each of them.
 type leadershipRound struct {
+	*memberState
+	sender *sender
+
 	number uint64
 	term   uint64
 	// context names the process and the round, and each voter returns it.
@@ -25,54 +28,55 @@ type leadershipRound struct {
 // ConfirmLeadership calls done from a later Flush once a quorum has confirmed the present term, and never after the end of
 // that term. It replaces an open round.
 func (m *Member) ConfirmLeadership(done func()) {
-	number := m.round.number + 1
-	context := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.incarnation), number)
-	m.round = leadershipRound{number: number, term: m.leaderTerm, context: context, confirmers: []uint64{m.id}, done: done}
-	m.sendRound()
+	r := &m.round
+	r.number++
+	r.context = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.incarnation), r.number)
+	r.term, r.confirmers, r.done = m.leaderTerm, []uint64{m.id}, done
+	r.sendRound()
 }
 
-func (m *Member) isRoundOpen() bool {
-	return m.round.done != nil && m.err == nil && m.leaderTerm != 0 && m.round.term == m.leaderTerm
+func (r *leadershipRound) isRoundOpen() bool {
+	return r.done != nil && r.err == nil && r.leaderTerm != 0 && r.term == r.leaderTerm
 }
 
 // sendRound also follows each tick, because messages can be lost.
-func (m *Member) sendRound() {
-	if !m.isRoundOpen() {
+func (r *leadershipRound) sendRound() {
+	if !r.isRoundOpen() {
 		return
 	}
-	for _, slot := range m.membership.Slots {
-		if slot.Voter && !slices.Contains(m.round.confirmers, slot.MemberId) {
+	for _, slot := range r.membership.Slots {
+		if slot.Voter && !slices.Contains(r.confirmers, slot.MemberId) {
 			// As in Raft's own heartbeats, the commit index exposes a voter that has lost an acknowledged entry.
-			commitIndex := min(m.getMatchIndex(slot.MemberId), m.raft.BasicStatus().GetCommit())
-			m.sender.sendRaftMessage(&raftpb.Message{
-				Type: raftpb.MsgHeartbeat.Enum(), From: &m.id, To: &slot.MemberId, Term: &m.round.term, Commit: &commitIndex, Context: m.round.context,
+			commitIndex := min(r.getMatchIndex(slot.MemberId), r.raft.BasicStatus().GetCommit())
+			r.sender.sendRaftMessage(&raftpb.Message{
+				Type: raftpb.MsgHeartbeat.Enum(), From: &r.id, To: &slot.MemberId, Term: &r.term, Commit: &commitIndex, Context: r.context,
 			})
 		}
 	}
 }
 
 // recordConfirmation takes a heartbeat's response with a context. A voter in a later term sends another type of message.
-func (m *Member) recordConfirmation(message *raftpb.Message) {
-	if message.GetTerm() == m.round.term && bytes.Equal(message.Context, m.round.context) && !slices.Contains(m.round.confirmers, message.GetFrom()) {
-		m.round.confirmers = append(m.round.confirmers, message.GetFrom())
+func (r *leadershipRound) recordConfirmation(message *raftpb.Message) {
+	if message.GetTerm() == r.term && bytes.Equal(message.Context, r.context) && !slices.Contains(r.confirmers, message.GetFrom()) {
+		r.confirmers = append(r.confirmers, message.GetFrom())
 	}
 }
 
-func (m *Member) maybeFinishRound() {
-	if !m.isRoundOpen() {
+func (r *leadershipRound) maybeFinishRound() {
+	if !r.isRoundOpen() {
 		return
 	}
 	voterCount, confirmerCount := 0, 0
-	for _, slot := range m.membership.Slots {
+	for _, slot := range r.membership.Slots {
 		if slot.Voter {
 			voterCount++
-			if slices.Contains(m.round.confirmers, slot.MemberId) {
+			if slices.Contains(r.confirmers, slot.MemberId) {
 				confirmerCount++
 			}
 		}
 	}
-	if done := m.round.done; 2*confirmerCount > voterCount {
-		m.round.done = nil
+	if done := r.done; 2*confirmerCount > voterCount {
+		r.done = nil
 		done()
 	}
 }

@@ -108,7 +108,7 @@ func (m *Member) Tick(now time.Duration) {
 	if status.RaftState == raft.StateLeader {
 		m.raft.Tick()
 		m.sender.continueTransfers()
-		m.sendRound()
+		m.round.sendRound()
 		m.repairMembership()
 		m.election.maybeTransferLeadership()
 	} else if (m.group == nil || !m.hasLeader()) && m.log.durable >= m.log.identityEnd {

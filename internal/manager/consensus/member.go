@@ -102,9 +102,9 @@ type Member struct {
 	doubt    logDoubt
 	election election
 	sender   sender
+	round    leadershipRound
 
 	creation creation
-	round    leadershipRound
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
 	// promotionIndex is the leader's applied index of at most promotionInterval ago.
@@ -137,6 +137,7 @@ func New(now time.Duration, config Config, recovery *Recovery, end id.Position) 
 	m.doubt = logDoubt{memberState: state, peers: &m.peers, log: &m.log}
 	m.election = election{memberState: state, peers: &m.peers, log: &m.log, doubt: &m.doubt, tickAt: now, campaignAt: now}
 	m.sender = sender{memberState: state, peers: &m.peers, log: &m.log, election: &m.election}
+	m.round = leadershipRound{memberState: state, sender: &m.sender}
 	if err := m.doubt.judgeRestart(recovery.history); err != nil {
 		return nil, err
 	}
@@ -199,7 +200,7 @@ func (m *Member) Flush(now time.Duration) {
 		}
 	}
 	m.doubt.resolveDoubt()
-	m.maybeFinishRound()
+	m.round.maybeFinishRound()
 }
 
 func (m *Member) dispatchRaftMessage(message *raftpb.Message) {

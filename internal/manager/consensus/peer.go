@@ -188,7 +188,7 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	case message.GetTo() != m.id || message.GetFrom() != from.memberID:
 	case message.GetType() == raftpb.MsgTimeoutNow && !m.election.canLead(), m.doubt.refusesCandidate(message):
 	case message.GetType() == raftpb.MsgHeartbeatResp && len(message.Context) > 0:
-		m.recordConfirmation(message)
+		m.round.recordConfirmation(message)
 	case m.log.contradictsLeader(message):
 		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable holder had seen", from.address)
 	default:

@@ -26,7 +26,7 @@ var _ = registerMutants([]mutant{
 		managerWitnessPath, "!isActiveProcess(record, mark) || ", "",
 	}}},
 	{name: "round-counts-earlier-answer", test: "TestRoundNeedsItsOwnAnswersFromQuorum", testPackage: "manager/consensus", edits: []edit{{
-		"manager/consensus/confirm.go", "bytes.Equal(message.Context, m.round.context)", "!bytes.Equal(message.Context, nil)",
+		"manager/consensus/confirm.go", "bytes.Equal(message.Context, r.context)", "!bytes.Equal(message.Context, nil)",
 	}}},
 	{name: "round-needs-no-quorum", test: "TestDeposedLeaderIsNotConfirmed", testPackage: "manager/consensus", edits: []edit{{
 		"manager/consensus/confirm.go", "2*confirmerCount > voterCount", "3*confirmerCount >= voterCount",
@@ -44,7 +44,7 @@ var _ = registerMutants([]mutant{
 		replicaWitnessPath, "f.sendIndexes(true)", "",
 	}}},
 	{name: "late-manager-replaces-primary", test: "TestQuorumWithoutLastVoterWaitsForManager", edits: []edit{{
-		"dataplane/replica/primary.go", " && !p.isManagerLate()", "",
+		"dataplane/replica/primary.go", "!p.entryWait.isManagerLate() && !p.roundWait.isManagerLate()", "true",
 	}}},
 	{name: "restored-manager-trusts-marks", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
 		"manager/nodes/heartbeat.go", "loadRestartWait(n)", "loadRestartWait(n)\nn.HasCompleteMark = true",
