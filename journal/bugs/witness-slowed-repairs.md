@@ -39,10 +39,10 @@ The builds alternated on a dedicated machine. No call failed. Cells list the run
 | Its read p99, ms | 21; 35; 18 | 10; 10; 11 |
 | Its write p99 | 24; 40; 22 | 21; 21; 23 |
 | The p99 of all calls, and the usual one | 22 and 42; 37 and 16; 19 and 8.7 | 18 and 19; 17 and 12; 19 and 11 |
-| The whole scenario: MB/s a node | 71\* | 124\*; 67 |
-| Its p99, and the usual one | 26 and 13 | 21 and 13; 11.5 and 4.2 |
+| The whole scenario: MB/s a node | 71\*; 28; 39 | 124\*; 67; 62 |
+| Its p99, and the usual one | 26 and 13; 16.5 and 4.7; 15.3 and 4.4 | 21 and 13; 11.5 and 4.2; 12.3 and 5.1 |
 
-**The scenario does not always pass.** In the run with 67 MB/s the host was quiet, and the controller held the p99 near its goal. The writes still wait for a commit, probably behind the copies on the shared disk. That was not traced.
+**The scenario still fails on a quiet host.** Its only pass had a high usual p99. In the other two runs the controller kept the p99 within its goal, which `f9b59e87` missed, and the rate stayed below 100 MB/s. The writes still wait for a commit, probably behind the copies on the shared disk. That was not traced.
 A rate of 143 MB/s at that p99 probably needs another disk for the members.
 
 **Test.** `TestWaitForWitnessIsNotAttributedToCopy`, which also requires that the copy yields when it delays the witness.

@@ -31,7 +31,7 @@ func TestReadWithoutLastVoterNeedsNoSpaceOfManager(t *testing.T) {
 				s.delayWitnessRequests(delay)
 				s.measureRequests()
 				s.runFor(5 * time.Second)
-				s.measureRequests()
+				s.waitUntil("a write commits", s.startWrite().hasSucceeded)
 				s.fillManagerDisks(s.managers...)
 				write := s.startWrite()
 				for range 20 {
