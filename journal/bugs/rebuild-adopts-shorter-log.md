@@ -22,3 +22,13 @@ Logs of an abandoned history, or without a committed fork, are omitted. A later 
 **Cost.** At most one more record for each partition in a rebuild, and only for one whose voters have reported different logs or have not all answered. It needs cluster version 6. A store that is named as missing and reports later is still recorded only once a quorum is sealed.
 
 **Test.** `TestLeaderChangeBeforeSealKeepsReportOfLongerLog`.
+
+## Replaced voters
+
+An independent test of that fix let the current voters report equal logs and fail. Two replaced voters returned, one from a volume snapshot, and the next leader adopted their configuration: 20 of 20 acknowledged puts read as absent.
+No log had been recorded, because none of its own voters lacked it.
+
+A log is now also recorded if any inventory has a shorter one. That sufficed only while one voter was in both configurations. So a leader also adopts no log that ends before the term of a recorded log of another store.
+No format has changed. Replaced voters that report only after the wait leave no such record.
+
+**Tests.** `TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes` and `TestNewLeaderOfRebuildAdoptsNoVotersThatWereAllReplaced`.

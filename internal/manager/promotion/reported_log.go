@@ -47,8 +47,8 @@ func isLongerLog(log state.ReportedLog, other *wire.ReplicaResponse) bool {
 	return cmp.Or(cmp.Compare(log.Number, other.GetLastNumber()), cmp.Compare(log.Index, other.GetLastIndex())) > 0
 }
 
-// RecordReportedLogs commits each log of history in the inventories of p that one of its voters may lack. It precedes the end
-// of a rebuild's wait, after which a new Leader no longer needs an inventory from every store.
+// RecordReportedLogs commits each log of history in the inventories of p that one of its voters, or a replaced one, may lack. It
+// precedes the end of a rebuild's wait, after which a new Leader no longer needs an inventory from every store.
 func RecordReportedLogs(term *view.Term, tables *view.TableSet, p *view.Partition, history *wire.ForcedRecovery) {
 	var logs []state.ReportedLog
 	answers := p.Task.InventoryResponses
@@ -59,12 +59,23 @@ func RecordReportedLogs(term *view.Term, tables *view.TableSet, p *view.Partitio
 			return view.IsInHistory(other.Response, history) && lacksCommittedFork(answer.Response, other.Response)
 		}
 		current, joint := state.GetRequiredVoters(answer.Response.Configuration)
-		if view.IsInHistory(answer.Response, history) && slices.ContainsFunc(slices.Concat(current, joint), mayLackLog) &&
-			!slices.ContainsFunc(answers, hasOtherFork) {
+		hasShorterLog := func(other view.Answer) bool { return isLongerLog(log, other.Response) }
+		isLacking := slices.ContainsFunc(slices.Concat(current, joint), mayLackLog) || slices.ContainsFunc(answers, hasShorterLog)
+		if view.IsInHistory(answer.Response, history) && isLacking && !slices.ContainsFunc(answers, hasOtherFork) {
 			logs = append(logs, log)
 		}
 	}
 	writeAwaitedLogs(term, tables, p, logs)
+}
+
+// LacksReportedTerm reports whether a store outside the voters of response has reported entries of a later term than its log
+// has. That term has committed, so only a rollback can have given these voters a quorum.
+func (se *Selector) LacksReportedTerm(p *view.Partition, response *wire.ReplicaResponse) bool {
+	current, joint := state.GetRequiredVoters(response.Configuration)
+	return slices.ContainsFunc(p.AwaitedLogs, func(log state.ReportedLog) bool {
+		return log.Number > response.LastNumber && !slices.Contains(slices.Concat(current, joint), log.Member) &&
+			se.nodes.GetNode(log.Node).HoldsStore(log.Store)
+	})
 }
 
 // recordAwaitedLogs commits those of logs whose node is unreachable. The next Leader gets no inventory from it.

@@ -69,8 +69,9 @@ func (rc *Reconfigurer) discoverConfiguration(p *view.Partition, a *view.Attempt
 	history := rc.lists.FindLatestHistory(p)
 	for index := range a.Answers {
 		s := &a.Answers[index]
-		if s.IsSealed() && isAdoptable(p, s.Response, history) && (best == nil || view.CompareLogs(s.Response,
-			best.Response) > 0) && state.MeetsRequirement(s.Response.Configuration, promotion.MatchCovered(a, s)) {
+		if s.IsSealed() && isAdoptable(p, s.Response, history) && !rc.selector.LacksReportedTerm(p, s.Response) &&
+			(best == nil || view.CompareLogs(s.Response, best.Response) > 0) &&
+			state.MeetsRequirement(s.Response.Configuration, promotion.MatchCovered(a, s)) {
 			best = s
 		}
 	}

@@ -289,6 +289,49 @@ func TestLeaderChangeBeforeSealKeepsReportOfLongerLog(t *testing.T) {
 	})
 }
 
+// returnReplacedVotersToNewLeader replaces one voter with each spare. The current ones report equal logs to a rebuild, and fail. The next
+// leader then reaches only two replaced voters, of which one is from a snapshot.
+func (s *script) returnReplacedVotersToNewLeader() {
+	restored := s.secondaries[1]
+	image := restored.captureImage()
+	for _, replaced := range s.secondaries {
+		s.stopNodes(replaced)
+		s.waitUntil("the voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), replaced.storeID) })
+		s.runFor(time.Second)
+	}
+	if len(s.spares) > len(s.secondaries) {
+		s.replaceVoter(s.primary)
+		s.waitUntil("its replica is deleted", func() bool { return !s.holdsReplica(s.primary) })
+	}
+	s.commitWrite()
+	s.runFor(time.Second)
+	s.stopNodes(s.nodes...)
+	s.injector.hasLostMarks = true
+	s.restoreImageUnseen(restored, image, restoreBlocks)
+	loseAllMemberDisks(&s.injector)
+	holders := slices.Concat(s.spares, []*node{s.primary})
+	s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+	s.startNodes(s.nodes...)
+	s.waitUntil("the rebuild's wait has ended", func() bool {
+		leader := s.findLeader()
+		return leader != nil && leader.member.GetState().Identity.Rebuilt && !leader.member.GetState().IsRebuildWaiting()
+	})
+	s.stopNodes(holders...)
+	s.managers[0].restartAfter(0, false)
+	s.network.filter = nil
+	s.requireNoNewPrimary(func() { s.runFor(40 * time.Second) })
+	s.startNodes(holders...)
+	s.commitWrite()
+}
+
+func TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes(t *testing.T) {
+	runScriptWith(t, 5, func(p *parameters) { p.replaceDelay = 2 * time.Second }, (*script).returnReplacedVotersToNewLeader)
+}
+
+func TestNewLeaderOfRebuildAdoptsNoVotersThatWereAllReplaced(t *testing.T) {
+	runScriptWith(t, 6, func(p *parameters) { p.replaceDelay = 2 * time.Second }, (*script).returnReplacedVotersToNewLeader)
+}
+
 // No voter is in doubt, but the rebuilt manager cannot know whether a copy has run in the place of one.
 func TestFirstPromotionAfterRebuildRecordsForkForSilentVoter(t *testing.T) {
 	runScript(t, 3, func(s *script) {

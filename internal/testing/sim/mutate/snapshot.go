@@ -47,6 +47,12 @@ var _ = registerMutants([]mutant{
 	{name: "rebuild-wait-records-no-log", test: "TestLeaderChangeBeforeSealKeepsReportOfLongerLog", edits: []edit{{
 		"manager/recovery/rebuild_wait.go", "if p.Task != nil && !p.IsRemoved() {", "if false {",
 	}}},
+	{name: "rebuild-records-no-log-beside-replaced-voter", test: "TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes", edits: []edit{{
+		"manager/promotion/reported_log.go", "|| slices.ContainsFunc(answers, hasShorterLog)", "|| false && slices.ContainsFunc(answers, hasShorterLog)",
+	}}},
+	{name: "rebuild-adopts-voters-without-reported-term", test: "TestNewLeaderOfRebuildAdoptsNoVotersThatWereAllReplaced", edits: []edit{{
+		"manager/reconfigure/discover.go", " && !rc.selector.LacksReportedTerm(p, s.Response)", "",
+	}}},
 	{name: "rebuild-records-no-fork", test: "TestFirstPromotionAfterRebuildRecordsForkForSilentVoter", edits: []edit{{
 		"manager/promotion/doubt.go", "IsUnconfirmed = se.IsFirstOfGeneration(p)", "IsUnconfirmed = false",
 	}}},
