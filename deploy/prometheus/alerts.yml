@@ -14,7 +14,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The manager has no leader, so no failover or repair can happen."
+          summary: "The manager has no leader, so no failover or repair can happen, and partitions with a voter that is down have stopped."
           runbook: docs/operations/runbooks.md#the-manager-has-no-leader
       - alert: KeelsonNodesDown
         expr: max(keelson_nodes_down) > 0

@@ -82,7 +82,7 @@ func (f *serverFlags) registerFlags(command *cobra.Command, port int, nameUsage 
 	flags.StringVar(&f.restart.RuntimeDirectory, "runtime-dir", restart.DefaultRuntimeDirectory,
 		"directory on a tmpfs that outlives the process; with it, a failover after a crash needs no wait")
 	flags.BoolVar(&f.restart.AssumesRollback, "assume-disk-rollback", false,
-		"after a reboot without a clean stop, treat the disk as a restored snapshot: a failover that needs it waits for all voters")
+		"after a reboot, treat the disk as a restored snapshot: a failover that needs it waits for all voters")
 	flags.StringVar(&f.listenAddress, "listen", fmt.Sprintf("127.0.0.1:%d", port), "address of the native protocol")
 	flags.StringVar(&f.httpListenAddress, "http-listen", fmt.Sprintf("127.0.0.1:%d", port+1), "address of the HTTP server")
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "address that other processes dial (default: --listen)")
