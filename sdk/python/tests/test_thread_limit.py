@@ -4,7 +4,7 @@ import dataclasses
 import threading
 import time
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import pytest
 from test_executor import TIMEOUT_SECONDS, ScriptedNode
@@ -12,7 +12,7 @@ from test_executor import TIMEOUT_SECONDS, ScriptedNode
 import keelson
 from keelson._concurrency import ThreadPool, require_free_threads
 from keelson._executor import Registry
-from keelson.v1.worker_pb2 import Task
+from keelson.v1.worker_pb2 import Delivery, SinkEffect, Task
 
 MAX_THREAD_COUNT = 32
 
@@ -99,6 +99,21 @@ def make_task(task_id: int, workflow_id: str, *, method: str = "update", is_back
     return Task(id=task_id, type="counter", method=method, workflow_id=workflow_id, is_background=is_background)
 
 
+def make_delivery(delivery_id: int, workflow_id: str, *, request_timeout_ms: int = 0) -> Delivery:
+    effects = [SinkEffect(payload=b"0")]
+    return Delivery(
+        id=delivery_id, sink="carrier", workflow_id=workflow_id, effects=effects, request_timeout_ms=request_timeout_ms
+    )
+
+
+def wait_until(predicate: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"predicate is false after {TIMEOUT_SECONDS} s")
+        time.sleep(0.01)
+
+
 @pytest.fixture
 def backlog(monkeypatch: pytest.MonkeyPatch) -> Iterator[HangingBacklog]:
     clock = types.SimpleNamespace(now=0.0, thread_time=lambda: 0.0, sleep=time.sleep)
@@ -108,24 +123,27 @@ def backlog(monkeypatch: pytest.MonkeyPatch) -> Iterator[HangingBacklog]:
     counter, is_finished = keelson.WorkflowType("counter", int), threading.Event()
     started_ids: list[str] = []
 
+    def call_dependency(workflow_id: str) -> None:
+        if workflow_id != "healthy":
+            started_ids.append(workflow_id)
+            is_finished.wait()
+
+    def call_carrier(effect: keelson.Effect[int]) -> None:
+        call_dependency(effect.workflow_id)
+
     @counter.handle
     def update(step: keelson.Step[int]) -> None:
-        if step.workflow_id != "healthy":
-            started_ids.append(step.workflow_id)
-            is_finished.wait()
+        call_dependency(step.workflow_id)
 
     @counter.handle
     def read(step: keelson.Step[int]) -> None:
         pass
 
-    node = ScriptedNode(Registry({"counter": counter}, {}, {}))
+    node = ScriptedNode(Registry({"counter": counter}, {"carrier": (call_carrier, int)}, {}))
     try:
         tasks = [make_task(index + 1, str(index)) for index in range(BACKLOG_COUNT)]
         node.exchange_batches(tasks=[*tasks, make_task(1000, "healthy", method="read")])
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while len(started_ids) < LANE_THREAD_COUNT:
-            assert time.monotonic() < deadline
-            time.sleep(0.01)
+        wait_until(lambda: len(started_ids) >= LANE_THREAD_COUNT)
         yield HangingBacklog(node, clock, started_ids)
     finally:
         is_finished.set()
@@ -149,3 +167,26 @@ def test_new_message_passes_hanging_backlog(backlog: HangingBacklog) -> None:
 def test_cancelled_task_is_answered_at_thread_limit(backlog: HangingBacklog) -> None:
     (result,) = backlog.node.exchange_batches(cancelled_ids=[LANE_THREAD_COUNT + 1]).results
     assert (result.id, result.error) == (LANE_THREAD_COUNT + 1, "FencedError: the node has cancelled the task")
+
+
+def test_request_waits_for_no_backlog_of_effects(backlog: HangingBacklog) -> None:
+    effects = [make_delivery(2000 + index, str(index)) for index in range(BACKLOG_COUNT)]
+    request = make_delivery(1001, "healthy", request_timeout_ms=3_600_000)
+    (result,) = backlog.node.exchange_batches(deliveries=[*effects, request]).delivery_results
+    assert (result.id, result.delivered_count) == (request.id, 1)
+
+
+def test_request_waits_for_no_backlog_of_messages(backlog: HangingBacklog) -> None:
+    request = make_task(1001, "healthy")
+    request.request_deadline_us = 1 << 62
+    (result,) = backlog.node.exchange_batches(tasks=[request]).results
+    assert (result.id, result.error) == (request.id, "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the newest message gets a thread beyond the limit")
+def test_message_between_hanging_ones_starts_within_a_second(backlog: HangingBacklog) -> None:
+    tasks = [make_task(1001, "earlier"), make_task(1002, "later"), make_task(1003, "healthy", method="read")]
+    backlog.node.exchange_batches(tasks=tasks)
+    backlog.clock.now += 1
+    wait_until(lambda: "later" in backlog.started_ids)
+    assert "earlier" in backlog.started_ids

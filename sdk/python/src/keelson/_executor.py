@@ -73,6 +73,13 @@ def _compute_deadline(delivery: Delivery) -> float | None:
     return now + min(delivery.request_timeout_ms / 1000, remaining_us / 1e6)
 
 
+def _is_background(work: Task | Delivery) -> bool:
+    """Returns False for a request, which would time out behind a backlog at the thread limit."""
+    if isinstance(work, Delivery):
+        return not work.request_timeout_ms
+    return work.is_background and not work.request_deadline_us
+
+
 def _has_deadline_passed(work: Task | Delivery) -> bool:
     return work.request_deadline_us != 0 and read_clock_us() >= work.request_deadline_us
 
@@ -140,7 +147,7 @@ class Executor:
         workflow_type = self._registry.workflow_types.get(work.type) if isinstance(work, Task) else None
         timeout_ms = (workflow_type._description.handler_timeout_ms if workflow_type else 0) or _DEFAULT_TIMEOUT_MS
         job = WaitingJob(run_work, time.monotonic() + timeout_ms / 1000 * 7 / 8, cancellation.event)
-        is_background = isinstance(work, Delivery) or work.is_background
+        is_background = _is_background(work)
         lane_key = name, work.concurrency_limit, is_background
         self._registry.start_queue.add_job(lane_key, job, is_run=is_run, is_background=is_background)
 

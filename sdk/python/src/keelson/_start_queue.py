@@ -105,7 +105,7 @@ class StartQueue:
     has a lane, whose window limits the jobs that have started since its last turn and have not returned. Turns are
     frequent unless the lane's jobs compute while threads wait for the GIL.
 
-    No caller waits for a background job, which is a message, a timer or a delivery. Only those have a thread limit.
+    Only background jobs have a thread limit. Those are messages, timers and deliveries, other than requests.
     """
 
     def __init__(self) -> None:
