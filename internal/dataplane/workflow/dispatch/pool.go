@@ -14,8 +14,6 @@ const (
 	MaxPermits = 2048
 	// permitMargin is the number of free permits below which the schedule starts nothing.
 	permitMargin = 256
-	// runPermitMargin replaces permitMargin for the wake entries of residents, so that Run functions wait for no backlog of timers.
-	runPermitMargin = 64
 	// A shard has one permit for each callBytesPerPermit of Config.MaxCallBytes, and at least MinShardPermits. Once they are
 	// taken, only a pool with fewer than MinPoolPermits starts work.
 	callBytesPerPermit              = 4 << 10
@@ -45,8 +43,6 @@ type DueQueue interface {
 	// ResumeWork must remove the queue from the pool's list.
 	ResumeWork()
 	GetLag() time.Duration
-	// HasWakeEntries reports whether the queue's entries start the Run functions of a pool that has them.
-	HasWakeEntries() bool
 }
 
 // PermitHolder is the partition of the work that holds a permit.
@@ -155,24 +151,13 @@ func (p *Pool) includeInSweeps() {
 func (p *Pool) LacksWorker() bool { return len(p.members) == 0 && p.key.Kind != record.PoolOfTransfers }
 
 // HasCapacity reports whether the schedule may start more of the pool's work.
-func (p *Pool) HasCapacity() bool { return p.hasFreePermits(permitMargin) }
-
-// HasCapacityFor is HasCapacity for the entries of queue.
-func (p *Pool) HasCapacityFor(queue DueQueue) bool {
-	return p.HasCapacity() || queue.HasWakeEntries() && p.hasCapacityForRun()
-}
-
-func (p *Pool) hasCapacityForRun() bool {
-	return p.key.Kind == record.PoolOfType && !p.LacksRunFunction() && p.hasFreePermits(runPermitMargin)
-}
-
-func (p *Pool) hasFreePermits(margin int) bool {
+func (p *Pool) HasCapacity() bool {
 	d, permitCount := p.dispatcher, p.permits.GetLength()
 	if permitCount >= MinPoolPermits && d.permitCount >= max(d.config.MaxCallBytes/callBytesPerPermit, MinShardPermits) {
 		return false
 	}
 	now := d.config.Now()
-	return permitCount+margin <= MaxPermits && !p.LacksWorker() && now >= p.pausedUntil && !p.overdue.delaysRetries(now)
+	return permitCount+permitMargin <= MaxPermits && !p.LacksWorker() && now >= p.pausedUntil && !p.overdue.delaysRetries(now)
 }
 
 // IsContended reports whether due work waits in the schedule. A queue that has just been resumed may have more of it.
@@ -213,7 +198,7 @@ func (p *Pool) ClearFailures() { p.failureCount = 0 }
 // IsFailing reports whether the last MaxPoolFailures deliveries have failed.
 func (p *Pool) IsFailing() bool { return p.failureCount >= MaxPoolFailures }
 
-// WaitForCapacity resumes queue once HasCapacityFor is true.
+// WaitForCapacity resumes queue once HasCapacity is true.
 func (p *Pool) WaitForCapacity(link *intrusive.Link[DueQueue], queue DueQueue) {
 	p.dueQueues.PushLink(link, queue)
 	p.ReportWaiting()
@@ -272,15 +257,10 @@ func (p *Pool) requestWorker() {
 }
 
 func (p *Pool) resumeQueues() {
-	if p.dueQueues.GetLength() == 0 {
-		return
-	}
-	if hasCapacity := p.HasCapacity(); hasCapacity || p.hasCapacityForRun() {
+	if p.dueQueues.GetLength() > 0 && p.HasCapacity() {
 		p.contendedUntil = p.dispatcher.config.Now() + SweepInterval
 		for due := range p.dueQueues.IterateValues() {
-			if hasCapacity || due.HasWakeEntries() {
-				due.ResumeWork()
-			}
+			due.ResumeWork()
 		}
 	}
 }

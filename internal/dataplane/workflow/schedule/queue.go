@@ -83,9 +83,6 @@ func (q *Queue) Wake() {
 // ResumeWork implements dispatch.DueQueue.
 func (q *Queue) ResumeWork() { q.delayRun(0) }
 
-// HasWakeEntries implements dispatch.DueQueue.
-func (q *Queue) HasWakeEntries() bool { return q.kind == QueueOfAges }
-
 // GetLag implements dispatch.DueQueue.
 func (q *Queue) GetLag() time.Duration {
 	return time.Duration(q.getTime()-q.getDueTime(q.cursor)) * time.Microsecond
@@ -189,7 +186,7 @@ func (q *Queue) admitRun(isRetry bool) (entryLimit int) {
 	case pause > 0:
 		q.delayRun(pause)
 	case entryLimit == 0 || q.pool.LacksWorker() && !q.seekDueEntry():
-	case !q.pool.HasCapacityFor(q):
+	case !q.pool.HasCapacity():
 		q.pool.WaitForCapacity(&q.dueLink, q)
 	case s.checkCapacity(q.pool.GetKey().Kind) != wire.Code_CODE_OK || s.IsConfirmationOverdue:
 		q.delayRun(job.PollInterval)
