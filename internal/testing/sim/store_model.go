@@ -32,7 +32,7 @@ type storedPartition struct {
 	digest uint64
 	// garbled holds the ranges that the store has reported as lost, and that no range deletion has covered since.
 	garbled keys.RangeSet
-	// uncovered holds the ranges that a rebuild has yet to replace. It starts without a horizon, so they can show expired items.
+	// uncovered holds the ranges that a rebuild has yet to replace. It starts without a horizon or with an earlier one, so they can show expired items.
 	uncovered keys.RangeSet
 }
 
