@@ -152,8 +152,9 @@ type checkedRead struct {
 	isSnapshot bool
 	// visited holds the rows that Query.VisitRow has received.
 	visited partition.Batch
-	// base holds the rows of the extent that Query.Base has received.
-	base partition.Batch
+	// base holds the rows of the extent that Query.Base has received, if hasBase is set. Its layers can leave none.
+	base    partition.Batch
+	hasBase bool
 }
 
 // checkedBase records what a partition.BaseVisitor receives.
@@ -167,7 +168,7 @@ func (b checkedBase) SetBase(base []byte) {
 	if len(run.ListLayers(base)) > 1 {
 		b.read.cache.database.node.world.counters["path: several runs sent as they are stored"]++
 	}
-	b.read.base = run.DecodePortable(base)
+	b.read.base, b.read.hasBase = run.DecodePortable(base), true
 	b.BaseVisitor.SetBase(base)
 }
 
@@ -203,7 +204,7 @@ func (r *checkedRead) checkResult(result *partition.Rows) {
 		r.cache.database.node.world.counters["path: read ended before a large row"]++
 		return // Such a result covers nothing.
 	}
-	if r.base != nil {
+	if r.hasBase {
 		r.visited = run.ApplyOverlay(r.base, r.visited)
 	}
 	rows, covered := append(listPuts(result.Puts), listPuts(r.visited)...), result.Covered
