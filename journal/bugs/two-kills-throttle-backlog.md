@@ -31,9 +31,12 @@ The backlog may contain a message that ends its worker. Three rules keep its cos
 **Cost.** If an attempt with a waiver ends the worker, the backlog loses the time of that attempt and of one restart, and a workflow then parks after four prompt losses instead of five.
 A waiver starts a new activation, so a resident's `Run` function restarts once.
 
+**The first fix** gave requests from workflows no waiver, because their timeouts end their wait. A timeout can be long, though: in an independent test of backlogs, 4,160 of 4,800 requests reached theirs of 2 minutes beside an idle worker.
+That exception is gone, and all commit after 43 s.
+
 ## What is left
 
 The 64 steps that run at a third kill still run one at a time: 640 s for steps of 10 s. They include any message that has ended the worker three times, so a waiver would need a further exit
-in every search. A kill during the waivers leaves the whole backlog at 64. Calls and requests get no waiver, nor does a message without a peer of its type on its shard.
+in every search. A kill during the waivers leaves the whole backlog at 64. Calls get no waiver, nor does a message without a peer of its type on its shard.
 
-**Tests.** `TestBacklogEndsSoonAfterTwoKills` and `TestMessageThatEndsItsWorkerInLongBacklogParksAlone`. `TestBacklogEndsSoonAfterThreeKills` is expected to fail.
+**Tests.** `TestBacklogEndsSoonAfterTwoKills`, `TestBacklogOfRequestsEndsSoonAfterTwoKills` and `TestMessageThatEndsItsWorkerInLongBacklogParksAlone`. `TestBacklogEndsSoonAfterThreeKills` is expected to fail.

@@ -30,11 +30,11 @@ const (
 	waiverLost
 )
 
-// scheduleWaiver takes a task that has just been sent. It ignores calls and requests, whose deadlines end their wait. A message
+// scheduleWaiver takes a task that has just been sent. It ignores calls, whose deadlines end their wait. A message
 // without peers is no backlog, and starts once the waivers of others have emptied the worker's queue.
 func (f *failureTracker) scheduleWaiver(sent *task) {
 	if f.lossCount != dispatch.WaivableLossCount || f.waiver != waiverUnused ||
-		sent.message == nil || sent.request != nil || sent.ConcurrencyLimit != dispatch.GetConcurrencyLimit(f.lossCount) {
+		sent.message == nil || sent.ConcurrencyLimit != dispatch.GetConcurrencyLimit(f.lossCount) {
 		return
 	}
 	w, taskID := f.workflow, sent.ID

@@ -31,6 +31,25 @@ type backlogWorker struct {
 func loseBacklog(t *testing.T, killCount int) *backlogWorker {
 	w := &backlogWorker{fixture: newFixture(t), isolatedIDs: map[string]bool{}}
 	w.storeMessages(lostBacklogSize, 0)
+	w.killWorkers(killCount)
+	return w
+}
+
+// storeRequests stores one request for each of lostBacklogSize workflows, and leaves no worker.
+func (w *backlogWorker) storeRequests() {
+	w.replaceWorker()
+	for index := range lostBacklogSize {
+		result := makeRequests(fmt.Sprint(index))
+		result.Effects[0].ReplyTarget.TimeoutMs = uint64(time.Hour.Milliseconds())
+		w.runCall(fmt.Sprint("sender", index), result)
+	}
+	w.service.RemoveWorker(w.id)
+	for w.advanceTime(0); len(w.transfers) > 0; w.advanceTime(0) {
+		w.relayTransfers()
+	}
+}
+
+func (w *backlogWorker) killWorkers(killCount int) {
 	w.replaceWorker()
 	for range killCount {
 		for range 5 {
@@ -38,7 +57,6 @@ func loseBacklog(t *testing.T, killCount int) *backlogWorker {
 		}
 		w.replaceWorker()
 	}
-	return w
 }
 
 func (w *backlogWorker) replaceWorker() {
@@ -90,10 +108,11 @@ func (w *backlogWorker) runSecond() {
 
 // checkBacklogEnds returns an error unless all steps commit within a minute.
 func (w *backlogWorker) checkBacklogEnds() error {
+	earlierStepCount := w.service.GetStats().Steps
 	for range 60 {
 		w.runSecond()
 	}
-	if stepCount := w.service.GetStats().Steps; stepCount != lostBacklogSize {
+	if stepCount := w.service.GetStats().Steps - earlierStepCount; stepCount != lostBacklogSize {
 		return fmt.Errorf("%d of %d steps have committed a minute after the last kill", stepCount, lostBacklogSize)
 	}
 	return nil
@@ -101,6 +120,14 @@ func (w *backlogWorker) checkBacklogEnds() error {
 
 func TestBacklogEndsSoonAfterTwoKills(t *testing.T) {
 	w := loseBacklog(t, 2)
+	testutil.RequireNoError(t, w.checkBacklogEnds())
+	testutil.RequireValue(t, "the count of failed steps", w.service.GetStats().FailedSteps, 0)
+}
+
+func TestBacklogOfRequestsEndsSoonAfterTwoKills(t *testing.T) {
+	w := &backlogWorker{fixture: newFixture(t), isolatedIDs: map[string]bool{}}
+	w.storeRequests()
+	w.killWorkers(2)
 	testutil.RequireNoError(t, w.checkBacklogEnds())
 	testutil.RequireValue(t, "the count of failed steps", w.service.GetStats().FailedSteps, 0)
 }
