@@ -22,7 +22,7 @@ A model that wrote none of the product compared it with the requirements, the RE
 | A cluster serves without a zone, also after splits; primaries follow `--primary-zone` | The `Zones` cluster |
 
 Not checked here: the dead letters of open requests, the new limits, metadata, `read_only` and `require_existing`, automatic splits,
-`subscription tail`, the gap after `discard-lost`, the erasure of the feed's bytes, and the TypeScript and Python SDKs.
+`subscription tail`, the gap after `discard-lost`, the erasure of the feed's bytes, and the TypeScript and Python SDKs. [A later extension](promise-check-sdks.md) has several of them, and detects the four mutants that passed below.
 
 ## Method
 

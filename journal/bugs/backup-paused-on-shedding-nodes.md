@@ -11,6 +11,6 @@ The pause makes a copy's receiver choose another source. A backup has only the p
 
 **Still open.** With this fix, `LifecycleWithStorage` ran twice on 3 cores that it shared with the whole CI, at load averages of 90 to 200. One run passed. In the other a backup
 again exceeded 4 minutes, and a repair its 2 minutes. That job changed its runner 9 times, and twice found that a primary's log did not continue its objects. In the run that passed,
-the repository grew by 0.8 MB/s during the faults. So the pause was not the only cause. Neither the lack of CPU time nor the repeated work was isolated.
+the repository grew by 0.8 MB/s during the faults. So the pause was not the only cause. Neither the lack of CPU time nor the repeated work was isolated. A later trace found [two](backup-read-feed-backlog.md) and [a third](backup-lost-its-log-within-a-round.md) further causes.
 
 **Test.** `TestBackupOnSheddingNodeKeepsMinimumRate`.
