@@ -17,8 +17,8 @@ The restricted calls are an additional loop on each key, so no earlier load is l
 
 **TypeScript and Python.** Each has a client process and a worker that mirror those in Go, so all checks apply, with backups, restores and purges. The conformance workers could not
 be reused: they store no record of a step. These clients return no activation number and no page token. TypeScript's times have no microseconds, and its sinks no deadline.
-Both can report `resource_exhausted` as an unknown outcome, which the check permits only for them. The two runs took 60 and 76 s beside each other on 4 shared cores, before
-the Python worker's stall timeout was set to 3 s.
+Both can report `resource_exhausted` as an unknown outcome, which the check permits only for them. The two runs took 69 s together on 4 cores of a loaded machine.
+After the corrections below, both passed 3 times of 3.
 
 ## The four mutants
 
