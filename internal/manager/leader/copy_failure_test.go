@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -111,6 +113,29 @@ func TestStalledCopyKeepsItsBytesWithoutAnotherTarget(t *testing.T) {
 	c.runFor(20 * time.Minute)
 	testutil.RequireValue(t, "the learner", c.getPartition(0).Learner, learner)
 	c.requireWarning("1 copies are stalled")
+}
+
+// The only usable target holds an obsolete replica. The other has no replica, so no node reports its links as cut.
+func TestRepairDoesNotWaitForTargetWhoseCopiesAlwaysStall(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, view.Options{})
+	c.requireWrite(0)
+	former := c.listVoters(0)[2]
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_DELETE)
+	c.drainNode(former, false)
+	c.runUntil(time.Minute, "the drain ends", func() bool { return !slices.Contains(c.listVoters(0), former) })
+	unreachable := c.listOthers(append(c.listVoters(0), former)...)
+	for _, n := range c.listOthers(unreachable...) {
+		n.cutPeers = unreachable
+	}
+	c.removeNode(c.listVoters(0)[2])
+	c.invokeMethod("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: former.heartbeat.Name}, &keelsonv1.UndrainNodeResponse{})
+	c.dropsCommand = nil
+	c.runFor(20 * time.Minute)
+	var failure error
+	if c.getStatus().PartitionsUnderReplicated != 0 {
+		failure = errors.New("the partition is under-replicated after 20 minutes")
+	}
+	knownbug.ExpectFailure(t, failure)
 }
 
 func TestPrimaryThatCannotReachOnlyTargetHandsOver(t *testing.T) {
