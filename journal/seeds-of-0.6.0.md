@@ -49,7 +49,8 @@ All 615 ran at `f9b59e87`, in 43 minutes on four cores, or 122 minutes of CPU ti
 | `hot-partition-moves-by-count` | The hot partition stayed by chance, in 3 of 8 script seeds | The schedule tries five partitions |
 | `created-replica-never-in-doubt` | 2,500 seeds did not reach it | It names a schedule |
 
-497 of the 634 that existed then ran again, 310 at `b32e9eb2` and 220 just after `b320a066`. None was missed.
+497 of the 634 that existed then ran again, 310 at `b32e9eb2` and 220 just after `b320a066`. One was missed: the commit of the reported logs had given
+`rebuild-forgets-reported-recovery` a second guard. It now removes both, and is detected.
 
 ## Exemptions
 

@@ -58,6 +58,8 @@ var _ = registerMutants([]mutant{
 		edit{rebuildWaitPath, "range rb.list.GetDroppedTables()", "range rb.list.GetDroppedTables()[:0]"}),
 	newManagerMutant("rebuild-ignores-configured-stores", "TestRebuildWithoutListWaitsForConfiguredStoresAndRecordsRecovery",
 		edit{rebuildWaitPath, "return append(expected, rb.configuredStores...)", "return expected"}),
-	newManagerMutant("rebuild-forgets-reported-recovery", "TestRebuildWithoutListWaitsForConfiguredStoresAndRecordsRecovery",
-		edit{rebuildWaitPath, "latest.RecoveryCount != 0 {", "latest == nil {"}),
+	{name: "rebuild-forgets-reported-recovery", test: "TestRebuildWithoutListWaitsForConfiguredStoresAndRecordsRecovery", testPackage: "manager/leader", edits: []edit{
+		{rebuildWaitPath, "latest.RecoveryCount != 0 {", "latest == nil {"},
+		{"manager/promotion/reported_log.go", "&& isLacking &&", "&& false && isLacking &&"},
+	}},
 })
