@@ -190,7 +190,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A second reading of four changes to tests](review-of-changed-tests.md)
 - [A second reading of the changed tests](second-reading-of-changed-tests.md)
 - [A second reading of the tests that changed in 0.6.0](second-reading-of-0.6.0.md)
-- [The reproduction scripts at the end of 0.5.0](reproductions.md)
+- [The reproduction scripts at the end of 0.5.0 and 0.6.0](reproductions.md)
 
 ## Measurements
 
@@ -214,4 +214,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Overload control and balancing on real machines, and how long a call waits in its client](rehearsal-with-balancing.md)
 - [Where the time goes at the target's load, on 500 machines](where-the-time-goes-at-scale.md)
 - [The tail at full size: the brief's fleet and its failures on 500 machines](tail-at-full-size.md)
+- [The last build of 0.6.0 on 50 machines](last-run-on-50-machines.md)
 - [Fleet scenarios on one machine](fleet-scripts.md)
