@@ -187,6 +187,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [An independent check of the promises](promise-check.md)
 - [An independent check of backups, expiry, purges and table scans](promise-check-lifecycle.md)
 - [An independent check of requests, history, the feed, splits, zones and the assumptions](promise-check-features.md)
+- [Call options, automatic splits and the other SDKs in the promise check](promise-check-sdks.md)
+- [Seeds and mutants of 0.6.0](seeds-of-0.6.0.md)
 - [A second reading of four changes to tests](review-of-changed-tests.md)
 - [A second reading of the changed tests](second-reading-of-changed-tests.md)
 - [A second reading of the tests that changed in 0.6.0](second-reading-of-0.6.0.md)
