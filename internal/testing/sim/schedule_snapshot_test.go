@@ -289,9 +289,8 @@ func TestLeaderChangeBeforeSealKeepsReportOfLongerLog(t *testing.T) {
 	})
 }
 
-// returnReplacedVotersToNewLeader replaces one voter with each spare. The current ones report equal logs to a rebuild, and fail. The next
-// leader then reaches only two replaced voters, of which one is from a snapshot.
-func (s *script) returnReplacedVotersToNewLeader() {
+// replaceVotersAndRestoreOne replaces one voter with each spare, stops all nodes after a write, and restores a replaced voter.
+func (s *script) replaceVotersAndRestoreOne() (holders []*node) {
 	restored := s.secondaries[1]
 	image := restored.captureImage()
 	for _, replaced := range s.secondaries {
@@ -308,8 +307,14 @@ func (s *script) returnReplacedVotersToNewLeader() {
 	s.stopNodes(s.nodes...)
 	s.injector.hasLostMarks = true
 	s.restoreImageUnseen(restored, image, restoreBlocks)
+	return slices.Concat(s.spares, []*node{s.primary})
+}
+
+// returnReplacedVotersToNewLeader lets the current voters report equal logs to a rebuild, and fail. The next leader then reaches
+// only two replaced voters, of which one is from a snapshot.
+func (s *script) returnReplacedVotersToNewLeader() {
+	holders := s.replaceVotersAndRestoreOne()
 	loseAllMemberDisks(&s.injector)
-	holders := slices.Concat(s.spares, []*node{s.primary})
 	s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
 	s.startNodes(s.nodes...)
 	s.waitUntil("the rebuild's wait has ended", func() bool {
