@@ -28,7 +28,8 @@ Logs of an abandoned history, or without a committed fork, are omitted. A later 
 An independent test of that fix let the current voters report equal logs and fail. Two replaced voters returned, one from a volume snapshot, and the next leader adopted their configuration: 20 of 20 acknowledged puts read as absent.
 No log had been recorded, because none of its own voters lacked it.
 
-A log is now also recorded if any inventory has a shorter one. That sufficed only while one voter was in both configurations. So a leader also adopts no log that ends before the term of a recorded log of another store.
-No format has changed. Replaced voters that report only after the wait leave no such record.
+Recording a log whenever any inventory had a shorter one did not suffice: a further independent test let the replaced voters return only after the wait. Every log is now recorded, which deleted the condition,
+and costs one more record for every partition of a rebuild. That cost is not timed. For voters that were all replaced, a leader also adopts no log that ends before the term of a recorded log of another store.
+No format has changed. `partition describe` and a forced recovery know the stores of the recorded logs too; at first the description named none of them.
 
-**Tests.** `TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes` and `TestNewLeaderOfRebuildAdoptsNoVotersThatWereAllReplaced`.
+**Tests.** `TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes`, `TestNewLeaderOfRebuildAdoptsNoReplacedVotersThatReturnLate` and `TestNewLeaderOfRebuildAdoptsNoVotersThatWereAllReplaced`.

@@ -47,7 +47,8 @@ func NewPartitionHandler(
 	}
 }
 
-// listKnownReplicas returns the replicas of the record or, if the configuration is unknown, of the inventories.
+// listKnownReplicas returns the replicas of the record or, if the configuration is unknown, of the inventories, including
+// those that only an earlier Leader has received.
 func listKnownReplicas(p *view.Partition) []state.Member {
 	members := p.ListMembers()
 	if len(p.Voters) == 0 && (p.Task == nil || len(p.Task.InventoryResponses) == 0) {
@@ -64,6 +65,11 @@ func listKnownReplicas(p *view.Partition) []state.Member {
 				if !s.Response.Tombstone && !slices.Contains(members, m) {
 					members = append(members, m)
 				}
+			}
+		}
+		for _, log := range p.AwaitedLogs {
+			if !slices.Contains(members, log.Member) {
+				members = append(members, log.Member)
 			}
 		}
 	}

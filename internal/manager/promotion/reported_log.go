@@ -47,22 +47,17 @@ func isLongerLog(log state.ReportedLog, other *wire.ReplicaResponse) bool {
 	return cmp.Or(cmp.Compare(log.Number, other.GetLastNumber()), cmp.Compare(log.Index, other.GetLastIndex())) > 0
 }
 
-// RecordReportedLogs commits each log of history in the inventories of p that one of its voters, or a replaced one, may lack. It
-// precedes the end of a rebuild's wait, after which a new Leader no longer needs an inventory from every store.
+// RecordReportedLogs commits each log of history in the inventories of p. It precedes the end of a rebuild's wait, after which
+// a new Leader no longer needs an inventory from every store. Equal logs count too, because replaced voters can return later.
 func RecordReportedLogs(term *view.Term, tables *view.TableSet, p *view.Partition, history *wire.ForcedRecovery) {
 	var logs []state.ReportedLog
 	answers := p.Task.InventoryResponses
 	for _, answer := range answers {
-		log := makeReportedLog(answer.Member, answer.Response)
-		mayLackLog := func(m state.Member) bool { return isLongerLog(log, view.FindAnswer(answers, m).GetResponse()) }
 		hasOtherFork := func(other view.Answer) bool {
 			return view.IsInHistory(other.Response, history) && lacksCommittedFork(answer.Response, other.Response)
 		}
-		current, joint := state.GetRequiredVoters(answer.Response.Configuration)
-		hasShorterLog := func(other view.Answer) bool { return isLongerLog(log, other.Response) }
-		isLacking := slices.ContainsFunc(slices.Concat(current, joint), mayLackLog) || slices.ContainsFunc(answers, hasShorterLog)
-		if view.IsInHistory(answer.Response, history) && isLacking && !slices.ContainsFunc(answers, hasOtherFork) {
-			logs = append(logs, log)
+		if view.IsInHistory(answer.Response, history) && !slices.ContainsFunc(answers, hasOtherFork) {
+			logs = append(logs, makeReportedLog(answer.Member, answer.Response))
 		}
 	}
 	writeAwaitedLogs(term, tables, p, logs)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // runScriptOfKnownBug returns the violation of steps, which must contain expectedText unless it is nil.
@@ -51,26 +50,5 @@ func TestPrimaryFromBeforeRestoreOfManagerStartsNoSecondHistory(t *testing.T) {
 		s.commitWrite()
 		s.requireQuarantineOfHolder(holder)
 	})
-	knownbug.ExpectFailure(t, violation)
-}
-
-// The replaced voters are named as missing, so no inventory shows a shorter log before the wait ends.
-func TestNewLeaderOfRebuildAdoptsNoReplacedVotersThatReturnLate(t *testing.T) {
-	t.Parallel()
-	violation := findScriptViolation(5, func(p *parameters) { p.replaceDelay = 2 * time.Second }, func(*script) {}, func(s *script) {
-		holders := s.replaceVotersAndRestoreOne()
-		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
-		s.startNodes(holders...)
-		s.rebuildManagerWith(holders...)
-		s.stopNodes(holders...)
-		s.managers[0].restartAfter(0, false)
-		s.network.filter = nil
-		s.startNodes(s.secondaries...)
-		s.requireNoNewPrimary(func() { s.runFor(40 * time.Second) })
-		s.startNodes(holders...)
-	})
-	if violation != nil && !strings.Contains(violation.Error(), "committed entry lost") {
-		t.Fatalf("%v, expected the loss of an entry", violation)
-	}
 	knownbug.ExpectFailure(t, violation)
 }

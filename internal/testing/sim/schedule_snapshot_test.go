@@ -325,6 +325,16 @@ func (s *script) returnReplacedVotersToNewLeader() {
 	s.managers[0].restartAfter(0, false)
 	s.network.filter = nil
 	s.requireNoNewPrimary(func() { s.runFor(40 * time.Second) })
+	description := &keelsonv1.DescribePartitionResponse{}
+	s.repeatUntil("the description arrives", func() {
+		s.operator.callAdminThrough(s.secondaries[0], "DescribePartition", &keelsonv1.DescribePartitionRequest{},
+			func(body []byte) { mustSucceed(description.UnmarshalVT(body)) })
+	}, func() bool { return len(description.Replicas) > 0 })
+	for _, spare := range s.spares {
+		if !strings.Contains(description.String(), spare.name) {
+			s.reportViolation("the description omits the holder %s: %v", spare.name, description)
+		}
+	}
 	s.startNodes(holders...)
 	s.commitWrite()
 }
@@ -335,6 +345,22 @@ func TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes(t *testing.T) {
 
 func TestNewLeaderOfRebuildAdoptsNoVotersThatWereAllReplaced(t *testing.T) {
 	runScriptWith(t, 6, func(p *parameters) { p.replaceDelay = 2 * time.Second }, (*script).returnReplacedVotersToNewLeader)
+}
+
+// The replaced voters are named as missing, so no inventory shows a shorter log before the wait ends.
+func TestNewLeaderOfRebuildAdoptsNoReplacedVotersThatReturnLate(t *testing.T) {
+	runScriptWith(t, 5, func(p *parameters) { p.replaceDelay = 2 * time.Second }, func(s *script) {
+		holders := s.replaceVotersAndRestoreOne()
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+		s.startNodes(holders...)
+		s.rebuildManagerWith(holders...)
+		s.stopNodes(holders...)
+		s.managers[0].restartAfter(0, false)
+		s.network.filter = nil
+		s.startNodes(s.secondaries...)
+		s.requireNoNewPrimary(func() { s.runFor(40 * time.Second) })
+		s.startNodes(holders...)
+	})
 }
 
 // No voter is in doubt, but the rebuilt manager cannot know whether a copy has run in the place of one.

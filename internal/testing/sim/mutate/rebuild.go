@@ -60,6 +60,6 @@ var _ = registerMutants([]mutant{
 		edit{rebuildWaitPath, "return append(expected, rb.configuredStores...)", "return expected"}),
 	{name: "rebuild-forgets-reported-recovery", test: "TestRebuildWithoutListWaitsForConfiguredStoresAndRecordsRecovery", testPackage: "manager/leader", edits: []edit{
 		{rebuildWaitPath, "latest.RecoveryCount != 0 {", "latest == nil {"},
-		{"manager/promotion/reported_log.go", "&& isLacking &&", "&& false && isLacking &&"},
+		{"manager/promotion/reported_log.go", "history) && !slices.ContainsFunc(answers, hasOtherFork)", "history) && false && !slices.ContainsFunc(answers, hasOtherFork)"},
 	}},
 })
