@@ -358,9 +358,13 @@ func (f *fixture) countIdleSteps(recorded *roundRecord) (stepCount uint64, _ err
 			continue
 		}
 		description, err := f.client.DescribeWorkflow(f.t.Context(), &keelsonv1.DescribeRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key})
-		// A backup can precede the first step. checkRecord reports an absent workflow that has acknowledged one.
-		if errors.Is(err, client.ErrNotFound) {
-			continue
+		// The backup of a restored table can precede the first step, which stores an item.
+		if isRestored := recorded != &f.load.record; isRestored && errors.Is(err, client.ErrNotFound) {
+			items, scanErr := f.scanItems(key)
+			if scanErr == nil && len(listSteps(&keyHistory{FinalItems: items})) == 0 {
+				continue
+			}
+			err = errors.Join(err, scanErr)
 		}
 		if err != nil || description.InboxCount+description.TimerCount+description.RequestCount+description.UndeliveredEffectCount > 0 {
 			return 0, errors.Join(err, fmt.Errorf("workflow %s is {%v}", key.Key, description))

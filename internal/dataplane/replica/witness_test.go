@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -102,15 +103,21 @@ func TestMarkOfEarlierProcessIsNotAttributedToLaterOne(t *testing.T) {
 }
 
 func TestWaitBehindPreviousRequestIsNoStallOfPrimary(t *testing.T) {
-	for _, isRefused := range []bool{false, true} {
+	for _, test := range []struct{ isRead, isRefused bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		c, primary := startWitnessCluster(t)
 		c.nodes[2].isCutOff = true
-		c.putValue(0, "a", "0")
+		startRequest := func() *outcome {
+			if test.isRead {
+				return c.confirmRead(0)
+			}
+			return c.putValue(0, "a", "1")
+		}
+		startRequest()
 		c.advanceTime(MinWitnessDelay)
 		primary.collectMarks()
-		write := c.putValue(0, "a", "1")
+		request := startRequest()
 		c.advanceTime(stallTimeout * 4 / 5)
-		if isRefused {
+		if test.isRefused {
 			primary.answerWitnessRequest(primary.getProcess())
 		} else {
 			primary.answerWitnessRequest()
@@ -118,8 +125,12 @@ func TestWaitBehindPreviousRequestIsNoStallOfPrimary(t *testing.T) {
 		for range 30 {
 			c.advanceTime(stallTimeout / 60)
 		}
-		c.requireOutcome(write, outcomePending)
-		testutil.RequireValue(t, "the report of a stall", c.hasReportedStall(), isRefused)
+		if test.isRead {
+			// The end of the first round has restarted the timeout of the second.
+			c.advanceTime(stallTimeout)
+		}
+		c.requireOutcome(request, outcomePending)
+		testutil.RequireValue(t, fmt.Sprintf("the report of a stall with %+v", test), c.hasReportedStall(), test.isRefused)
 	}
 }
 

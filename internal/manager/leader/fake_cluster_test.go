@@ -124,6 +124,10 @@ func (c *fakeCluster) sendHeartbeat(n *fakeNode) {
 	n.heartbeatTime = c.now
 	c.leader.HandleHeartbeat(c.now, proto.CloneOf(n.heartbeat), func(response *wire.HeartbeatResponse) {
 		if response.Admission == wire.Admission_ADMISSION_RESTART_REQUIRED && response.Incarnation == n.heartbeat.Incarnation {
+			if !n.mayRestart {
+				c.t.Errorf("the manager requires a restart of %s, whose mayRestart is false", n.heartbeat.Name)
+			}
+			n.mayRestart = false
 			c.deliveries = append(c.deliveries, func() {
 				c.killNodes(n)
 				c.startNodes(n)

@@ -39,6 +39,8 @@ type fakeNode struct {
 	quarantinedStores []*wire.QuarantinedStore
 
 	disk *memhost.Disk
+	// mayRestart permits one ADMISSION_RESTART_REQUIRED. Any other fails the test.
+	mayRestart bool
 	// host is nil until the first use of disk after a restart.
 	host *memhost.Host
 	// hostTime replaces the cluster's monotonic time while it is later.

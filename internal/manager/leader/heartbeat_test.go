@@ -141,6 +141,7 @@ func TestReorderedStartsQuarantineNoStore(t *testing.T) {
 	successor := proto.CloneOf(n.heartbeat)
 	c.startNodes(n)
 	c.runFor(time.Second)
+	n.mayRestart = true
 	c.requestAdmission(predecessor)
 	n.heartbeat.DurablePosition = 4096
 	c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 4096})
@@ -173,6 +174,7 @@ func TestNewStoreIsNotComparedWithMarkOfItsPredecessor(t *testing.T) {
 	c.killNodes(n)
 	c.startNodes(n)
 	c.runUntil(5*time.Second, "the new store is admitted", func() bool { return n.heartbeat.Active })
+	n.mayRestart = true
 	c.requestAdmission(delayed)
 	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)

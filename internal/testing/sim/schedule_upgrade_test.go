@@ -80,9 +80,31 @@ func (s *script) requireStatusAfterFinalizationCall(endFault func()) {
 	s.requireClusterVersion(id.ClusterVersion(status.ClusterVersion))
 }
 
+// finalizeDuringWaitOfStatus stalls the members' disks, so that the finalization misses the sync for which a status waits.
+func (s *script) finalizeDuringWaitOfStatus() {
+	for _, m := range s.managers {
+		m.device.stalledUntil = s.now + 100*time.Millisecond
+	}
+	s.operator.callAdmin("UpdateTable", &keelsonv1.UpdateTableRequest{AddSubscription: "search"}, nil)
+	s.runFor(20 * time.Millisecond)
+	status := &keelsonv1.GetStatusResponse{}
+	s.operator.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) { mustSucceed(status.UnmarshalVT(body)) })
+	s.runFor(20 * time.Millisecond)
+	if status.ClusterVersion != 0 {
+		s.reportViolation("the status has not waited for the earlier commit")
+	}
+	s.operator.callAdmin("FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{}, nil)
+	s.runFor(10 * time.Second)
+	s.requireClusterVersion(id.NewestClusterVersion)
+	if status.ClusterVersion == uint32(id.ClusterVersion5) {
+		s.reportViolation("the status has cluster version %d, although a finalization was proposed", status.ClusterVersion)
+	}
+}
+
 func TestFinalizationDoesNotFollowStatusWithOldVersion(t *testing.T) {
 	for name, steps := range map[string]func(s *script){
-		"its commit is pending": func(s *script) { s.requireStatusAfterFinalizationCall(func() {}) },
+		"its commit is pending":                                   func(s *script) { s.requireStatusAfterFinalizationCall(func() {}) },
+		"it arrives while the status waits for an earlier commit": (*script).finalizeDuringWaitOfStatus,
 		"a new leader has not heard from a node": func(s *script) {
 			previous := s.findLeader()
 			previous.stopProcess(false)
@@ -122,7 +144,7 @@ func TestFinalizationNeedsRecentToken(t *testing.T) {
 			s.operator.callAdmin("FinalizeUpgrade", &keelsonv1.FinalizeUpgradeRequest{FinalizationToken: token}, nil)
 			s.runFor(5 * time.Second)
 		}
-		finalizeAfter(4 * time.Second)
+		finalizeAfter(3 * time.Second)
 		s.requireClusterVersion(id.ClusterVersion5)
 		finalizeAfter(0)
 		s.requireClusterVersion(id.NewestClusterVersion)

@@ -46,6 +46,12 @@ var _ = registerMutants([]mutant{
 	{name: "late-manager-replaces-primary", test: "TestQuorumWithoutLastVoterWaitsForManager", edits: []edit{{
 		"dataplane/replica/primary.go", "!p.entryWait.isManagerLate() && !p.roundWait.isManagerLate()", "true",
 	}}},
+	{name: "late-round-replaces-primary", test: "TestWaitBehindPreviousRequestIsNoStallOfPrimary", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/replica/primary.go", " && !p.roundWait.isManagerLate()", "",
+	}}},
+	{name: "status-precedes-proposed-finalization", test: "TestFinalizationDoesNotFollowStatusWithOldVersion", edits: []edit{{
+		"manager/managercore/admin.go", "if m.term.hasProposedVersion {", "if false {",
+	}}},
 	{name: "restored-manager-trusts-marks", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
 		"manager/nodes/heartbeat.go", "loadRestartWait(n)", "loadRestartWait(n)\nn.HasCompleteMark = true",
 	}}},
