@@ -266,7 +266,6 @@ def serve_tasks(endpoints: list[str], name: str, event_path: str) -> None:
     worker = keelson.Worker(
         endpoints,
         name=name,
-        stall_timeout_seconds=3,
         workflow_types=[define_account("account"), residents],
         sinks={"ledger": record_nonce, "charges": record_charge, "authorizations": answer_request},
         subscriptions={"live": keelson.Subscription(record_changes, record_gap)},
