@@ -66,4 +66,4 @@ the long form for the SDKs, `TestPauses` and `TestLoadSplitsSaturatedPartition`.
 ## Wrong guesses
 
 - `not_found` arrived 83 ms after a workflow's first step, which looked like a stale read. It was the stored first result of a repeated request ID. The rule now uses an operation's first attempt.
-- A restored table lacked a workflow, and the check waited for it. The backup had begun with the round, and a slow Python worker had not created it. An absent workflow now counts as idle, and the record's checks decide.
+- A restored table lacked a workflow, and the check waited for it. The backup had begun with the round, and a slow Python worker had not created it. A restored workflow that is absent and has no stored step now counts as idle, and the record's checks decide.

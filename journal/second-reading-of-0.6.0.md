@@ -84,4 +84,39 @@ Independent tests read the changed checks. Those of [the witness](witness.md#cha
 | `TestVoterIsReplacedBesidePausedCopy` | Its spare node is down at first |
 | `TestBadArgumentsAreRefused` of keelson-migrate | It checks only the word "unchanged". `TestFullDiskIsRefusedBeforeAnyChange` compares the files |
 
-Nobody has read the last ones: the bound of 22 s for a new leader in `TestRebootThatMeetsCompleteMarkShortensWait`, whose rule was deleted, and the fake node that restarts when it is told to.
+## The changes after `f9b59e87`
+
+Another model that wrote none of them read the checks that lost or changed a line, and three earlier changes: the 22 s below, the fake node that restarts, and `returnHolderAfterWait`.
+It ran 20 changed or new mutants, which were all detected, and not the earlier forms of the tests.
+
+### Weaker, and now stricter
+
+| Check | What it let through | Now |
+|---|---|---|
+| The manager tests' fake node | Any needless `RESTART_REQUIRED`: the node obeyed silently | That fails the test, unless it has set `mayRestart` |
+| `TestWaitBehindPreviousRequestIsNoStallOfPrimary` | A stall report for a read that waits for the witness. Its only read had become a write | It has both, and detects the new mutant `late-round-replaces-primary` |
+| The finalization's schedules | A status with the old version beside a proposed finalization: all passed without that refusal | A new case detects `status-precedes-proposed-finalization`. The outdated token is 3 s old instead of 4 |
+| `countIdleSteps` in the promise check | `not_found` for any workflow, whose pending work was then not awaited | Only in a restored table, and only for a workflow without a stored step |
+| The promise check's Python worker | It ran with a stall timeout of 3 s | The default of 10 s again. It passed 4 runs of 4, with recoveries of 12 to 15 s |
+
+### Still weaker
+
+Each follows a change of the product.
+
+| Check | What it lets through | Why |
+|---|---|---|
+| `TestRebootThatMeetsCompleteMarkShortensWait` with a new leader | A write after 22 s instead of 5 | It takes 20.1 s. A new leader cannot tell that its state was not restored, and the short wait was unsafe |
+| `TestReorderedStartsQuarantineNoStore`, `TestNewStoreIsNotComparedWithMarkOfItsPredecessor` | One restart of a healthy node | The manager admits the delayed heartbeat of a dead process, and then treats it as a clone. Only these two set `mayRestart` |
+| `TestFinalizationNeedsRecentToken` | A delayed finalization after a status with the old version, for 3 s | [Replacing the token starved the command](bugs/interrupted-finalization-took-effect-later.md), so the operator waits |
+| `TestTailSkipsDeliveryThatIsCancelledBehindSlowReader` | A cancelled delivery that returns only after the reader continues. It still prints nothing | A handler that waits for its cancellation would have no late success counted |
+| The simulator's model of the store | Any difference in items with an expiry time, in the range that a rebuild after a lost progress record has yet to replace | That rebuild can start with an earlier horizon. Other rebuilds had this exemption already |
+| `TestSilentLeaderStartsSearchAtLearnedAndConfiguredAddresses` | It runs only in a large cluster | A small one now sends each heartbeat to the followers, which another test checks |
+| `TestPurgeHidesAndErasesChanges` | A delivery one maintenance interval earlier | The wait now counts from the purge |
+
+`returnHolderAfterWait` is as strict as before the witness: one run of both forms passed, and the one with evidence made 7 forced recoveries. As before, it does not fail if it reaches none.
+
+### Dependence on timing
+
+The new tests ran 10 times in process, and at least twice with real processes, on three shared cores at load averages of 60 to 100. None failed. `TestFastClocksAtRebootMoveNoTime`, which CI skips, did not run.
+The smallest margin was that of `TestPromisesHoldInOtherSDKs/TypeScript`, with recoveries of up to 23 s against a limit of 30. Its faults pause a worker and then isolate it.
+The times fit that worker's ping timeout of four times its stall, up to 20 s; no trace has confirmed this.
