@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -35,6 +38,10 @@ func (s *commandSession) finalizeUpgrade(ctx context.Context, request *keelsonv1
 		status, err := s.admin.GetStatus(ctx, request)
 		if err != nil {
 			return nil, err
+		}
+		if version := id.ClusterVersion(status.ClusterVersion); version != 0 && version < id.NewestClusterVersion && status.FinalizationToken == 0 {
+			return nil, &client.Error{Code: client.ErrConditionFailed, Message: fmt.Sprintf(
+				"cluster version %d needs the new release on every running server, but the manager leader has an earlier one", id.NewestClusterVersion)}
 		}
 		response, err := s.admin.FinalizeUpgrade(ctx, &keelsonv1.FinalizeUpgradeRequest{FinalizationToken: status.FinalizationToken})
 		if !response.GetIsTokenOutdated() {
