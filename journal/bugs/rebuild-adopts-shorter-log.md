@@ -30,6 +30,6 @@ No log had been recorded, because none of its own voters lacked it.
 
 Recording a log whenever any inventory had a shorter one did not suffice: a further independent test let the replaced voters return only after the wait. Every log is now recorded, which deleted the condition,
 and costs one more record for every partition of a rebuild. That cost is not timed. For voters that were all replaced, a leader also adopts no log that ends before the term of a recorded log of another store.
-No format has changed. `partition describe` and a forced recovery know the stores of the recorded logs too; at first the description named none of them.
+No format has changed. `partition describe` and a forced recovery know the stores of the recorded logs too; at first the description named none of them, and then none without an inventory (`TestNewLeaderOfRebuildDescribesHoldersWithoutAnyInventory`).
 
 **Tests.** `TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes`, `TestNewLeaderOfRebuildAdoptsNoReplacedVotersThatReturnLate` and `TestNewLeaderOfRebuildAdoptsNoVotersThatWereAllReplaced`.

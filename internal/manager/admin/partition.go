@@ -105,7 +105,13 @@ func (ph *PartitionHandler) describePartition(
 		p.Health.State == keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM {
 		response.Remedy += ph.describeObsoleteSources(p, "")
 	}
-	for _, m := range listKnownReplicas(p) {
+	members := listKnownReplicas(p)
+	if len(members) == 0 {
+		for _, log := range p.AwaitedLogs {
+			members = append(members, log.Member)
+		}
+	}
+	for _, m := range members {
 		n := ph.nodes.GetNode(m.Node)
 		info := &keelsonv1.ReplicaInfo{
 			Node: n.GetName(), Zone: n.Zone, Rack: n.Rack, Role: "secondary", State: ph.nodes.DescribeMember(p, m),

@@ -325,18 +325,36 @@ func (s *script) returnReplacedVotersToNewLeader() {
 	s.managers[0].restartAfter(0, false)
 	s.network.filter = nil
 	s.requireNoNewPrimary(func() { s.runFor(40 * time.Second) })
-	description := &keelsonv1.DescribePartitionResponse{}
-	s.repeatUntil("the description arrives", func() {
-		s.operator.callAdminThrough(s.secondaries[0], "DescribePartition", &keelsonv1.DescribePartitionRequest{},
-			func(body []byte) { mustSucceed(description.UnmarshalVT(body)) })
-	}, func() bool { return len(description.Replicas) > 0 })
-	for _, spare := range s.spares {
-		if !strings.Contains(description.String(), spare.name) {
-			s.reportViolation("the description omits the holder %s: %v", spare.name, description)
-		}
-	}
+	s.requireDescribedHolders(s.secondaries[0], s.spares)
 	s.startNodes(holders...)
 	s.commitWrite()
+}
+
+func (s *script) requireDescribedHolders(through *node, holders []*node) {
+	description := &keelsonv1.DescribePartitionResponse{}
+	s.repeatUntil("the description arrives", func() {
+		s.operator.callAdminThrough(through, "DescribePartition", &keelsonv1.DescribePartitionRequest{},
+			func(body []byte) { mustSucceed(description.UnmarshalVT(body)) })
+	}, func() bool { return description.Table != "" })
+	for _, holder := range holders {
+		if !strings.Contains(description.String(), holder.name) {
+			s.reportViolation("the description omits the holder %s: %v", holder.name, description)
+		}
+	}
+}
+
+func TestNewLeaderOfRebuildDescribesHoldersWithoutAnyInventory(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		holders := slices.Concat(s.secondaries, []*node{s.primary})
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+		s.rebuildManagerWith(s.nodes...)
+		s.stopNodes(holders...)
+		s.managers[0].restartAfter(0, false)
+		s.network.filter = nil
+		s.runFor(5 * time.Second)
+		s.requireDescribedHolders(s.spares[0], holders)
+		s.startNodes(holders...)
+	})
 }
 
 func TestNewLeaderOfRebuildWaitsForVoterBesideReplacedOnes(t *testing.T) {
