@@ -188,6 +188,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An independent check of backups, expiry, purges and table scans](promise-check-lifecycle.md)
 - [An independent check of requests, history, the feed, splits, zones and the assumptions](promise-check-features.md)
 - [Call options, automatic splits and the other SDKs in the promise check](promise-check-sdks.md)
+- [The last promise check of 0.6.0](last-promise-check-of-0.6.0.md)
 - [Seeds and mutants of 0.6.0](seeds-of-0.6.0.md)
 - [A second reading of four changes to tests](review-of-changed-tests.md)
 - [A second reading of the changed tests](second-reading-of-changed-tests.md)
