@@ -27,8 +27,9 @@ func (h *Host) ProbeQuorums() {
 	}
 }
 
-// CollectPeers adds the other nodes that have a voter of a partition on h, or a learner of a primary on h.
-func CollectPeers(h *Host, peers map[id.Node]bool) {
+// CollectPeers adds the other nodes that have a voter of a partition on h, or a learner of a primary on h. It returns
+// the partitions of its secondaries, whose configuration can be outdated.
+func CollectPeers(h *Host, peers map[id.Node]bool) (followed []id.Partition) {
 	addMembers := func(members []*wire.Member) {
 		for _, member := range members {
 			peers[id.Node(member.NodeId)] = true
@@ -40,9 +41,12 @@ func CollectPeers(h *Host, peers map[id.Node]bool) {
 		}
 		if r.role == rolePrimary {
 			addMembers(r.primary.learners)
+		} else if r.role == roleSecondary {
+			followed = append(followed, r.partition)
 		}
 	}
 	delete(peers, h.config.Node)
+	return followed
 }
 
 // IteratePrimaries yields the serving primaries in random order.

@@ -49,13 +49,14 @@ func (n *Node) updateStoreBytes() {
 func (n *Node) probeQuorums() error {
 	n.driver.ScheduleTask(QueueCleanup, quorumProbeInterval, n.probeQuorums)
 	peers := map[id.Node]bool{}
+	var followed []id.Partition
 	for _, s := range n.shards {
 		s.runAction(func() {
 			s.ProbeQuorums()
-			replica.CollectPeers(s.Host, peers)
+			followed = append(followed, replica.CollectPeers(s.Host, peers)...)
 		})
 	}
-	n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.SetPeers(peers) })
+	n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.SetPeers(peers, followed) })
 	return nil
 }
 

@@ -21,6 +21,9 @@ var _ = registerMutants([]mutant{
 	{name: "earlier-promise-counts", testPackage: "testing/sim", test: "TestManagerThatIsRestoredAlonePromotesNoSecondPrimary", edits: []edit{{
 		"manager/reconfigure/promote.go", "!promotion.OwnsNumber(p, a) || ", "",
 	}}},
+	{name: "routed-primary-is-no-peer", testPackage: "testing/sim", test: "TestVoterReportsCutFromPrimaryOfUnknownConfiguration", edits: []edit{{
+		"node/agent/links.go", "peers[route.Primary] = true", "continue",
+	}}},
 	{name: "delayed-message-informs-node", testPackage: "node/agent", test: "TestMessageForEarlierProcessLeavesNodeUninformed", edits: []edit{{
 		"node/agent/agent.go", "Uninformed: !a.isInformed", "Uninformed: a.managers.term == 0",
 	}}},
