@@ -41,7 +41,8 @@ func CollectPeers(h *Host, peers map[id.Node]bool) (followed []id.Partition) {
 		}
 		if r.role == rolePrimary {
 			addMembers(r.primary.learners)
-		} else if r.role == roleSecondary {
+		}
+		if r.role == roleSecondary {
 			followed = append(followed, r.partition)
 		}
 	}
