@@ -198,6 +198,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Measurements
 
 - [The baseline commit](baseline.md)
+- [The figures of 0.6.0](figures-of-0.6.0.md)
 - [Benchmark method](benchmark-method.md)
 - [Benchmarks for data beyond memory](large-benchmarks.md)
 - [The comparison with the peers on the run engine](peer-comparison.md)

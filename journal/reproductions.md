@@ -2,7 +2,10 @@
 
 ## At the end of 0.6.0
 
-Nine scripts cannot complete their set-up. Seven of them write or read through a quorum that lacks both a voter and the manager, which [the witness](witness.md) refuses.
+Each of 187 scripts ran once, on `175709b7` or, for two that need a quieter machine, on `114d0e32`. **179 pass unchanged,** seven stop in their set-up, and one shows the [known issue](../README.md#known-issues) of two lost manifests.
+Of 183 controls on `c0e685dc`, 177 pass and five stop in the same set-ups. One restores a table 165 times into one cluster, and meets the known limit of 159. The fleet scenarios have [their own figures](figures-of-0.6.0.md).
+
+With two variants of other scripts, nine cannot complete their set-up. Seven of them write or read through a quorum that lacks both a voter and the manager, which [the witness](witness.md) refuses.
 A second reader, who wrote none of the fixes, ran copies with one of two changes:
 
 - *Version 5:* release 0.5.0 creates the cluster, which is upgraded and not finalized.

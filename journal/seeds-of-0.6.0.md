@@ -1,6 +1,6 @@
 # Seeds and mutants of 0.6.0
 
-**Problem.** The goal was 300,000 new seeds, a third of them with splits, and every mutant. **The count was missed:** 192,900 seeds ran in 77 minutes, at idle priority beside other tests. A core ran 3.4 seeds a second.
+**Problem.** The goal was 300,000 new seeds, a third of them with splits, and every mutant. 308,100 seeds ran in two samples, at idle priority beside other tests. **They ran on changing builds, and 16 failed.** The first sample had 192,900. A core ran 3.4 seeds a second.
 
 ## The sample
 
@@ -23,6 +23,17 @@ No violation was a lost write or a wrong answer of the product. Each fixed seed 
 | 91000158325 | `-focus worker,resend,steps,settings,checkpoint` | The check of reads took an overlay's delete for a put if the base had no rows. Corrected |
 
 In 91000178903 the status also blames an outdated copy, while the partition's description names the reported entries.
+
+## The second sample
+
+115,200 seeds from 91001000000 on took the same flags, 38,400 of them with splits: 29,100 on `2ea130be`, 71,100 on `175709b7` and 15,000 on `c0e685dc`.
+
+| Seed | Flags | Cause |
+|---|---|---|
+| 91001099277, 91001104037 | `-impairments` | [A one-way cut from a new primary was not reported](bugs/one-way-cut-from-new-primary-was-unreported.md). Fixed |
+| 91001054498 | `-focus split,rollback,identity,restore`, at `175709b7` | The parent of a split is in doubt after a crash. It already was before, since a reboot, so the check's count of earlier doubts probably omits it. **That is not confirmed, and nothing has changed** |
+
+After that fix, 7,518 further seeds with `-impairments` had one failure, 94000005721, which also fails without it. Its status resembles [the repair that waits for an unreachable spare](bugs/repair-waits-for-unreachable-spare.md); it is not traced.
 
 ## Earlier seeds
 
@@ -51,6 +62,8 @@ All 615 ran at `f9b59e87`, in 43 minutes on four cores, or 122 minutes of CPU ti
 
 497 of the 634 that existed then ran again, 310 at `b32e9eb2` and 220 just after `b320a066`. One was missed: the commit of the reported logs had given
 `rebuild-forgets-reported-recovery` a second guard. It now removes both, and is detected.
+
+All 634 ran again at `175709b7`. Six failed to build there, because their build cache was trimmed meanwhile, and ran at `c0e685dc`. Each was detected.
 
 ## Exemptions
 
