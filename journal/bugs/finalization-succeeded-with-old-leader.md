@@ -6,4 +6,6 @@
 
 **Fix.** The command refuses if the status has an earlier version and no [token](interrupted-finalization-took-effect-later.md#a-call-in-a-paused-node), which only a leader of an earlier release omits.
 
-**Test.** `TestFinalizationFailsWithLeaderOfEarlierRelease`.
+An independent test of that fix killed a new leader between the status and the call, and 11 of 684 commands succeeded through an old one. The command now also checks the version in the response.
+
+**Tests.** `TestFinalizationFailsWithLeaderOfEarlierRelease` and `TestFinalizationFailsIfLeaderOfEarlierReleaseFollowsStatus`.

@@ -11,6 +11,9 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
+var errOldLeader = &client.Error{Code: client.ErrConditionFailed, Message: fmt.Sprintf(
+	"cluster version %d needs the new release on every running server, but the manager leader has an earlier one", id.NewestClusterVersion)}
+
 func newFinalizeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "finalize-upgrade",
@@ -40,12 +43,17 @@ func (s *commandSession) finalizeUpgrade(ctx context.Context, request *keelsonv1
 			return nil, err
 		}
 		if version := id.ClusterVersion(status.ClusterVersion); version != 0 && version < id.NewestClusterVersion && status.FinalizationToken == 0 {
-			return nil, &client.Error{Code: client.ErrConditionFailed, Message: fmt.Sprintf(
-				"cluster version %d needs the new release on every running server, but the manager leader has an earlier one", id.NewestClusterVersion)}
+			return nil, errOldLeader
 		}
 		response, err := s.admin.FinalizeUpgrade(ctx, &keelsonv1.FinalizeUpgradeRequest{FinalizationToken: status.FinalizationToken})
-		if !response.GetIsTokenOutdated() {
-			return response, err
+		switch {
+		case err != nil:
+			return nil, err
+		case response.IsTokenOutdated:
+		case id.ClusterVersion(response.ClusterVersion) < id.NewestClusterVersion:
+			return nil, errOldLeader // The leader has changed since the status.
+		default:
+			return response, nil
 		}
 	}
 }

@@ -12,9 +12,18 @@ import (
 )
 
 func TestFinalizationFailsWithLeaderOfEarlierRelease(t *testing.T) {
+	requireRefusedFinalization(t, 0)
+}
+
+func TestFinalizationFailsIfLeaderOfEarlierReleaseFollowsStatus(t *testing.T) {
+	requireRefusedFinalization(t, 1)
+}
+
+func requireRefusedFinalization(t *testing.T, token uint64) {
+	t.Helper()
 	endpoints := startAdminCluster(t, func(call *wire.Invocation) proto.Message {
 		if call.GetMethod() == "GetStatus" {
-			return &keelsonv1.GetStatusResponse{ClusterVersion: 5}
+			return &keelsonv1.GetStatusResponse{ClusterVersion: 5, FinalizationToken: token}
 		}
 		return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: 5}
 	})
