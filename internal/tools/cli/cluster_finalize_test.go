@@ -22,10 +22,14 @@ func TestFinalizationFailsIfLeaderOfEarlierReleaseFollowsStatus(t *testing.T) {
 func requireRefusedFinalization(t *testing.T, token uint64) {
 	t.Helper()
 	endpoints := startAdminCluster(t, func(call *wire.Invocation) proto.Message {
-		if call.GetMethod() == "GetStatus" {
+		switch call.GetMethod() {
+		case "GetStatus":
 			return &keelsonv1.GetStatusResponse{ClusterVersion: 5, FinalizationToken: token}
+		case "FinalizeUpgrade":
+			return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: 5}
+		default:
+			return &wire.AdminHorizon{}
 		}
-		return &keelsonv1.FinalizeUpgradeResponse{ClusterVersion: 5}
 	})
 	var output bytes.Buffer
 	exitCode := Run(t.Context(), []string{"cluster", "finalize-upgrade", "--yes", "--endpoints", endpoints, "--timeout", "5m"}, nil, &output, &output)
